@@ -12,4 +12,7 @@ each other, or one is down, it can't tell "used there" from "new". It must then 
 included, because of another fleet segment's fault. The brief forbids that. Giving each ID a home gateway by its hash only moves the dependency. Asking the
 others when they happen to answer would make the 409 depend on timing, so no client could rely on it.
 
+The same argument covers a shared store of IDs: it is one more party that can be cut off. What is promised for each actuator doesn't depend on the 409, since an
+aircraft has one gateway at a time, and `move-data` carries its IDs along.
+
 The manual now says that an ID's scope is one gateway.

@@ -196,13 +196,25 @@ fn a_run_keeps_a_file_from_during_the_last_run_and_a_saved_record() {
     let [notes, saved] = ["out/data/notes.txt", "out/violations/saved"].map(|path| workspace.get_path(path));
     let runner = workspace.start_run("out", &[]);
     wait_until("the data directory", || fs::write(&notes, "keep").ok());
+    let process_notes = ["gateway-0/journal.sqlite.copy", "aircraft-0/controller-0/notes.txt"]
+        .map(|path| workspace.get_path(&format!("out/data/{path}")));
+    process_notes.iter().for_each(|path| wait_until("a process's directory", || fs::write(path, "keep").ok()));
     runner.wait_with_output().unwrap();
+    // A file that the list lacked would be the next run's stale disk.
+    let inventory = fs::read_to_string(workspace.get_path("out/data/run-files.json")).unwrap();
+    for directory in ["gateway-0", "aircraft-0/controller-0", "aircraft-0/airframe"] {
+        for file in fs::read_dir(workspace.get_path(&format!("out/data/{directory}"))).unwrap().map(Result::unwrap) {
+            let is_listed = inventory.contains(&format!("\"{directory}/{}\"", file.file_name().display()));
+            assert_eq!(is_listed, !process_notes.contains(&file.path()), "{file:?}");
+        }
+    }
     fs::create_dir_all(saved.join("record")).unwrap();
     let saved_manifest = saved.join("record/manifest.json");
     fs::copy(workspace.get_path("out/record/manifest.json"), &saved_manifest).unwrap();
     workspace.complete_run(&["--duration-s", "0.2"]);
     assert!(workspace.get_path("out/report.json").exists());
     assert_eq!([notes.exists(), saved_manifest.exists()], [true; 2]);
+    assert_eq!(process_notes.map(|path| path.exists()), [true; 2]);
 }
 
 #[test]

@@ -1,12 +1,15 @@
 """A replica with a full disk advertises log entries that it holds only in memory, which blocks every election.
 
-Steps: Fill the leader's disk. Kill both followers, post one command to the leader, and restart the followers.
+Steps: Post a release to its paused actuator. Fill the leader's disk, and kill both followers. Resume the actuator, so
+that the leader appends the outcome, and restart the followers. A leader without a majority takes no new request.
 Got: The two healthy replicas elect no leader and execute no command for 30 s. They recover when the third is killed.
 Expected: A command executes within 30 s. docs/gateway.md: "A replica answers 503, and the other two go on."
 Needs: unshare, ip, and root or unprivileged user namespaces.
 """
 
 import itertools
+import os
+import signal
 
 from deployment import Deployment, read_metric, require_setup, send_request, submit_command
 from fault_injection import enter_private_namespaces, fill_filesystem, mount_tmpfs
@@ -22,17 +25,16 @@ def reproduce_fault(binary: str) -> str | None:
         fleet.start_hosts()
         fleet.wait_for_steady_state()
         leader, followers = fleet.get_replica_roles()
+        actuator_pid = fleet.get_pid(fleet.onboard_hosts[0], "actuator:cargo")
+        os.kill(actuator_pid, signal.SIGSTOP)
+        body = {"id": "during", "action": "release-cargo", "ttl_ms": 10000}
+        send_request(leader, "POST", "/v1/aircraft/0/commands?wait_ms=200", body)
         fill_filesystem(fleet.get_gateway_directory(leader))
         fleet.stop_hosts(*followers)
-        send_request(
-            leader,
-            "POST",
-            "/v1/aircraft/0/commands",
-            {"id": "during", "action": "set-heading", "value": 90},
-            timeout_s=0.5,
-        )
+        os.kill(actuator_pid, signal.SIGCONT)
         require_setup(
-            read_metric(leader, "journal_failing"), "the leader does not report journal_failing = 1 with a full disk"
+            wait_until(lambda: read_metric(leader, "journal_failing"), 0.5, 0.05),
+            "the leader does not report journal_failing = 1 with a full disk",
         )
         fleet.start_hosts(*followers)
         command_indexes = itertools.count()

@@ -6,8 +6,7 @@ the first restore finish.
 
 Promise: OPS-1; docs/deployment.md, "What root restores or adopts belongs to the owner of the data directory".
 
-Cause: `create_inherited_directory` (runtime/src/files.rs) changes the owner only after its fsyncs, and only of
-directories that were missing. The second restore then inherits the owner root from them.
+This is fixed: see journal/bug-223-repeated-root-restore.md.
 """
 
 import shutil

@@ -3,15 +3,17 @@
 Steps: under 41f8a46 (GERROW_41F8A46), back up, and submit 400 commands that expire and are `refused`. Upgrade, wait
 until every process is healthy and for 3 s more, stop the gateway, and restore the backup. `--control` runs the first
 step on the tested build. With `--at-upgrade` the backup is restored before the new build's first start. A release
-that was refused while two channels were paused is then retried too, and executes.
+that was refused while two channels were paused is then retried too. `--lost-disk` does the same, and also empties the
+gateway's directory before the restore.
 
 Promises: API-2 (`refused` is final and never executes), OPS-1.
 
-Only the unsent release of `--at-upgrade` is open: see journal/bug-121-upgraded-refusals-become-unknown.md.
+Only `--lost-disk` is open: see journal/bug-121-upgraded-refusals-become-unknown.md.
 """
 
 import collections
 import os
+import shutil
 import signal
 import sys
 import time
@@ -27,7 +29,8 @@ from operator_procedures import (
     run_isolated,
 )
 
-IS_AT_UPGRADE = "--at-upgrade" in sys.argv
+HAS_LOST_DISK = "--lost-disk" in sys.argv
+IS_AT_UPGRADE = "--at-upgrade" in sys.argv or HAS_LOST_DISK
 COMMAND_COUNT = 5 if IS_AT_UPGRADE else 400
 
 
@@ -72,6 +75,8 @@ def test_upgrade(binary: str) -> str | None:
             fleet.start_hosts()
             fleet.wait_for_steady_state()
             fleet.terminate_hosts(host)
+        if HAS_LOST_DISK:
+            shutil.rmtree(fleet.root / host)
         fleet.require_success("restore", "backup.sqlite", "--data-directory", host)
         fleet.start_hosts(*([] if IS_AT_UPGRADE else [host]))
         fleet.wait_for_flight()

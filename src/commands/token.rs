@@ -1,6 +1,7 @@
 //! `gerrow token`.
 
-use std::os::unix::fs::MetadataExt;
+use std::fs;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -12,6 +13,9 @@ use gerrow_runtime::output::{write_required, write_result};
 use gerrow_runtime::print_warning;
 
 use super::client::UNKNOWN_EXIT_CODE;
+
+/// The user of deploy/gerrow.service.
+const SERVICE_USER: &str = "gerrow";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -68,6 +72,14 @@ fn change_tokens(path: &Path, change: impl FnOnce(&mut TokenFile) -> Result<()>)
     }))
 }
 
+/// Returns the user and group IDs of [`SERVICE_USER`]. The executable is linked statically, so it can't ask the name service.
+fn find_service_account() -> Option<(u32, u32)> {
+    fs::read_to_string("/etc/passwd").ok()?.lines().find_map(|line| match Vec::from_iter(line.split(':'))[..] {
+        [SERVICE_USER, _, uid, gid, ..] => uid.parse().ok().zip(gid.parse().ok()),
+        _ => None,
+    })
+}
+
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
     match arguments.operation {
         Operation::Add { name, rights, file } => {
@@ -77,14 +89,20 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
                 let token = tokens.add_operator(Operator { name, rights })?;
                 write_required(&format!("{token}\n")).context("the operator was not added")
             })?;
-            // A running gateway reports a file that it can't read by itself.
-            let is_unused = matches!(confirmation, Ok(GroupTokens::NoGateway));
-            if is_new_file && is_unused && file.token_file.metadata().is_ok_and(|metadata| metadata.uid() == 0) {
-                print_warning!(
-                    "note: {} belongs to root, like its directory. A gateway that runs as another user needs the file in a \
-                     directory that it owns",
-                    file.token_file.display()
-                );
+            if is_new_file && file.token_file.metadata().is_ok_and(|metadata| metadata.uid() == 0) {
+                let path = file.token_file.display();
+                if let Some((uid, gid)) = find_service_account() {
+                    for path in [&file.token_file, &file.token_file.with_added_extension("lock")] {
+                        lchown(path, Some(uid), Some(gid))
+                            .with_context(|| format!("cannot give {} to user {SERVICE_USER}", path.display()))?;
+                    }
+                } else if matches!(confirmation, Ok(GroupTokens::NoGateway)) {
+                    // A running gateway reports a file that it can't read by itself.
+                    print_warning!(
+                        "note: {path} belongs to root, like its directory. A gateway that runs as another user needs the file \
+                         in a directory that it owns"
+                    );
+                }
             }
             if let Err(error) = confirmation {
                 print_warning!(

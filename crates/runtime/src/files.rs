@@ -45,12 +45,20 @@ pub fn inherit_owner(path: &Path) -> io::Result<()> {
     lchown(path, Some(owner.uid()), Some(owner.gid()))
 }
 
-/// As [`create_directory_durably`], with [`inherit_owner`] for each directory that it creates.
+/// As [`create_directory_durably`], with [`inherit_owner`] for each directory that it creates. Each gets its name
+/// only once it has its owner, since a repetition after an interruption could not tell it from one that root should own.
 pub fn create_inherited_directory(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let missing: Vec<_> = directory.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
-    create_directory_durably(&directory)?;
-    missing.into_iter().rev().try_for_each(inherit_owner)
+    for path in missing.into_iter().rev().filter(|path| geteuid().is_root() && !path.exists()) {
+        let partial_path = path.with_added_extension("partial");
+        let _ = fs::remove_dir(&partial_path);
+        fs::create_dir(&partial_path)?;
+        inherit_owner(&partial_path)?;
+        File::open(&partial_path)?.sync_all()?;
+        fs::rename(partial_path, path)?;
+    }
+    create_directory_durably(&directory)
 }
 
 /// Returns an error message if the permissions of `path` forbid this user to read or write it.

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use gerrow_runtime::files::{create_inherited_directory, find_unused_path, inherit_owner};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::types::Value;
+use rusqlite::{Connection, OpenFlags, Row, params_from_iter};
 use tempfile::NamedTempFile;
 
 use super::checksum::encode_row;
-use super::migration::verify_old_file;
+use super::migration::{find_old_decoder, verify_old_file};
 use super::owner::{find_fleet_id, open_without_writing};
 use super::rebuild::{MARKER_FILE_NAME, add_suffix, move_database};
 use super::schema::{VERSION, read_version};
@@ -141,6 +142,39 @@ pub fn back_up_journal(
     Ok(summary)
 }
 
+/// P2: version 1 stored a refusal that it had never signed in the journal alone. If the backup at `copy_path` has that version
+/// and is an earlier state of the journal at `replaced_path`, this adds that journal's readable refusals to it.
+fn copy_unsent_refusals(replaced_path: &Path, copy_path: &Path) -> Result<()> {
+    const COLUMNS: &str = "entry, id, aircraft, action, operator, state, sequence, event_id";
+    let is_version_1 = |connection: &Connection| read_version(connection).is_ok_and(|version| version == 1);
+    let Some(replaced) = open_without_writing(replaced_path).ok().filter(is_version_1) else { return Ok(()) };
+    let mut copy = open_connection(copy_path)?;
+    let Some(decode_entry) = find_old_decoder(&copy).filter(|_| is_version_1(&copy)) else { return Ok(()) };
+    // Version 1 has no fleet ID.
+    let read_first_id = |connection: &Connection| {
+        connection.query_one("SELECT id FROM commands ORDER BY number LIMIT 1", [], |row| row.get::<_, String>(0)).ok()
+    };
+    if read_first_id(&copy).is_some_and(|id| Some(id) != read_first_id(&replaced)) {
+        return Ok(());
+    }
+    let selection =
+        format!("SELECT {COLUMNS} FROM commands WHERE state = 'refused' AND sequence IS NULL ORDER BY number");
+    let Ok(mut statement) = replaced.prepare(&selection) else { return Ok(()) };
+    let read_columns = |row: &Row| -> Result<Vec<Value>> {
+        decode_entry(row)?;
+        (0..COLUMNS.split(',').count()).map(|index| Ok(row.get(index)?)).collect()
+    };
+    let insertion = format!(
+        "INSERT INTO commands ({COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (id, aircraft) DO UPDATE \
+         SET entry = excluded.entry, state = excluded.state, event_id = excluded.event_id WHERE sequence IS NULL"
+    );
+    let transaction = copy.transaction()?;
+    for columns in statement.query_and_then([], read_columns)?.flatten() {
+        transaction.prepare_cached(&insertion)?.execute(params_from_iter(columns))?;
+    }
+    Ok(transaction.commit()?)
+}
+
 /// Installs a backup in the directory of a stopped gateway, and returns where the replaced journal is kept, if any.
 ///
 /// P2: nothing marks the result as stale, since no start trusts its disk.
@@ -158,6 +192,10 @@ pub fn restore_journal(backup_path: &Path, data_directory: &Path) -> Result<(Bac
     let stored_id = open_without_writing(&path).and_then(|connection| find_fleet_id(&connection)).ok().flatten();
     if let Some((backup_id, stored_id)) = summary.fleet_id.zip(stored_id) {
         ensure!(backup_id == stored_id, "the file belongs to fleet {backup_id}; expected {stored_id}");
+    }
+    // A start may have migrated the journal, and ended before the aircraft had its refusals.
+    for replaced_path in [&path, &path.with_added_extension("version-1")] {
+        copy_unsent_refusals(replaced_path, copy.path())?;
     }
     inherit_owner(copy.path())?;
     // After a crash between the renames, the next start completes the restore from this name.

@@ -1,6 +1,7 @@
 //! The output directory: replacing an earlier run, and continuing this one after the host was restarted.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -48,13 +49,32 @@ impl DataInventory {
         // The user may have added files during the run. A process writes only into its own directory.
         run_files.retain(|path| {
             let has_prefix = |prefix| path.to_string_lossy().starts_with(prefix);
-            path.iter().count() == 2 && has_prefix("gateway-") || path.iter().count() == 3 && has_prefix("aircraft-")
+            let depth = path.iter().count();
+            (depth == 2 && has_prefix("gateway-") || depth == 3 && has_prefix("aircraft-"))
+                && path.file_name().and_then(OsStr::to_str).is_some_and(is_process_file_name)
         });
         // Without the list the next run deletes nothing.
         if let Ok(bytes) = serde_json::to_vec(&run_files) {
             let _ = fs::write(self.data_directory.join(INVENTORY_NAME), bytes);
         }
     }
+}
+
+/// Returns whether a process can have given a file this name: that of a store or of a temporary file, or one derived from a store's.
+fn is_process_file_name(name: &str) -> bool {
+    const STORE_NAMES: [&str; 7] = [
+        "entries",
+        "checkpoint",
+        "journal.sqlite",
+        "journal.partial",
+        "journal-damage.txt",
+        "telemetry-v",
+        "telemetry.new",
+    ];
+    const SUFFIXES: [&str; 7] = ["new", "damaged", "diverged", "version", "wal", "shm", "journal"];
+    let is_suffix = |part: &str| SUFFIXES.contains(&part) || part.bytes().all(|byte| byte.is_ascii_digit());
+    let mut remainders = STORE_NAMES.iter().filter_map(|store_name| name.strip_prefix(store_name));
+    name.starts_with(".tmp") || remainders.any(|remainder| remainder.split(['.', '-']).all(is_suffix))
 }
 
 /// Returns where a coordinator keeps each host's record of the aircraft with violations.

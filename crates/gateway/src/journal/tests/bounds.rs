@@ -215,3 +215,26 @@ fn old_journal_with_a_wrong_checksum_is_neither_backed_up_nor_restored() {
     ];
     assert!(results.into_iter().all(|result| format!("{:#}", result.unwrap_err()).contains("wrong checksum")));
 }
+
+/// P2: no aircraft has a refusal that version 1 never signed.
+#[test]
+fn restore_keeps_the_unsent_refusals_of_a_replaced_journal_of_version_1() {
+    use super::chains::{VERSION_1, install_journal};
+    for (edit, is_migrated, expected_count) in [
+        ("DELETE FROM commands WHERE number > 1", false, 2),
+        ("DELETE FROM commands WHERE number > 1", true, 2),
+        ("DELETE FROM commands", false, 1),
+        // Another fleet's journal begins with another command.
+        ("DELETE FROM commands WHERE number != 2", false, 1),
+    ] {
+        let (backup, target) = (install_journal(VERSION_1.0), install_journal(VERSION_1.0));
+        let backup_path = backup.path().join(FILE_NAME);
+        open_connection(&backup_path).unwrap().execute_batch(edit).unwrap();
+        if is_migrated {
+            JournalWriter::open_journal(target.path()).unwrap();
+        }
+        restore_journal(&backup_path, target.path()).unwrap();
+        let _writer = JournalWriter::open_journal(target.path()).unwrap();
+        assert_eq!(count_commands(target.path()), expected_count, "{edit}");
+    }
+}
