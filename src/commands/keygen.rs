@@ -78,7 +78,8 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     if is_change_unknown {
         print_warning!(
             "No earlier layout is stored. If the fleet has flown with other hosts or gateways, stop it and move its data as in \
-             docs/deployment.md, \"Changing the fleet\"."
+             docs/deployment.md, \"Changing the fleet\". Machines without data may wait for that even if it has not flown; \
+             for a new fleet, omit --secret-file."
         );
     } else if is_move {
         print_warning!(
