@@ -2,9 +2,9 @@
 
 Steps: the hosts run as an unprivileged user, as in deploy/gerrow.service. Two empty replicas wait for the third, and
 root runs `gerrow bootstrap` under umask 077. With `--token` a single gateway has `token_file` in a directory of
-root, as the documented /etc/gerrow, and root runs `gerrow token add`. That passes if the token works or the command prints a
-note. `--service-account` names the user `gerrow`, as the unit does, and `--other-account` does not; both require that
-the token works. `--control` uses umask 022, or a directory of the service's user.
+root, as the documented /etc/gerrow, and root runs `gerrow token add`. That passes if the token works or the command
+prints a note. `--service-account` names the user `gerrow`, as the unit does, and `--other-account` does not; both
+require that the token works. `--control` uses umask 022, or a directory of the service's user.
 
 Promises: OPS-3; SEC-2.
 
