@@ -322,3 +322,20 @@ def test_full_storage_blocks_no_command_and_keeps_the_open_ones(gateway, page):
     expect(page.locator(".outcomes").first).to_contain_text("storage is full")
     page.reload()
     expect(page.locator(".submissions li").first).to_contain_text(command_id)
+
+
+@pytest.mark.parametrize("is_confirmed_first", [True, False])
+def test_p2_retry_of_a_rejected_attempt_shows_its_execution(gateway, page, is_confirmed_first):
+    held_routes = []
+    page.evaluate("AbortSignal.timeout = () => undefined")
+    page.route("**/v1/aircraft/0/commands", lambda route: held_routes.append(route), times=1)
+    send_hazard(page, RELEASE)
+    page.locator("main").get_by_role("button", name=RELEASE).click()
+    if is_confirmed_first:
+        confirm_hazard(page, RELEASE, 0)
+    held_routes[0].fulfill(status=400, json={"error": "the body did not arrive within 2s"})
+    if not is_confirmed_first:
+        expect(get_badges(page)).to_have_text("rejected")
+        confirm_hazard(page, RELEASE, 0)
+    expect(get_badges(page)).to_have_text("executed")
+    assert gateway.list_actions() == ["release-cargo"]

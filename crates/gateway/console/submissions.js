@@ -15,7 +15,7 @@ import { openStoredValue } from "./storage.js";
  *   The operator's latest confirmation of an open non-repeatable command.
  * @typedef {{aircraft: number, request: import("./api.js").CommandRequest, attemptCount: number,
  *   isSuperseded: boolean, outcome: import("./api.js").Outcome, retry?: Retry, isCancelled?: boolean,
- *   isDismissed?: boolean}} Submission
+ *   isDismissed?: boolean, isRetried?: boolean}} Submission
  *   The state is the gateway's, or `sending`, `unknown` after a timeout, or `rejected` if the request was not stored.
  * @typedef {ReturnType<typeof createSubmissionStore>} SubmissionStore
  */
@@ -160,7 +160,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     } catch (error) {
       // A 4xx reply proves that this attempt was not stored, but says nothing about another one.
       const isRejected = getStatus(error) >= 400 && getStatus(error) < 500;
-      const state = isRejected && submission.attemptCount === 1 ? "rejected" : "unknown";
+      const state = isRejected && submission.attemptCount === 1 && !submission.isRetried ? "rejected" : "unknown";
       setOutcome(submission, { state, reason: getMessage(error) });
       return isRejected;
     }
@@ -251,6 +251,9 @@ export function createSubmissionStore(operator, handleChange, signal) {
   function retryHazard(submission) {
     const earlierSuccessor = submissions.find(({ request }) => request.id === getSuccessorId(submission.request.id));
     if (earlierSuccessor) return void retryHazard(earlierSuccessor);
+    // The first attempt may be rejected before or after this confirmation, whose own attempt can still execute.
+    submission.isRetried = true;
+    if (submission.outcome.state === "rejected") submission.outcome = { state: "sending", reason: null };
     lastIssueTimeMs = getIssueTimeMs(lastIssueTimeMs);
     const followsCancellation = Boolean(submission.isCancelled || submission.outcome.cancel_requested);
     const retry = (submission.retry = { issuedAtMs: lastIssueTimeMs, followsCancellation });
