@@ -74,7 +74,8 @@ pub fn check_discrete_driver(rig: &mut dyn TestRig) -> anyhow::Result<()> {
         let later_token = actuator.query_device(21, boot)?.fencing_token;
         ensure!(later_token != token, "fence: the fencing token {token} was given again after a restart");
     }
-    actuator.execute_release(rig, 21).context("execution after a restart, below a closure").map(drop)
+    actuator.execute_release(rig, 21).context("execution after a restart, below a closure")?;
+    actuator.interrupt_release(rig, 30)
 }
 
 /// One boot of the actuator.
@@ -101,10 +102,7 @@ impl Actuator {
         drop(self);
         rig.restart_devices()?;
         let mut actuator = Self::start_boot(rig)?;
-        let status = wait_until("the status after a restart", || {
-            Ok(Some(actuator.query_device(sequence, command_boot)?.status)
-                .filter(|status| *status != ExecutionStatus::InProgress))
-        })?;
+        let status = actuator.wait_for_status(sequence, command_boot)?;
         ensure!(
             status == executed,
             "durable memory: sequence number {sequence} is {status:?} after a restart; expected {executed:?}"
@@ -113,6 +111,32 @@ impl Actuator {
             .expect_no_repeat(rig, command)
             .context("durable memory: a restart must not let an execution repeat")?;
         Ok(actuator)
+    }
+
+    /// Cuts the power as soon as the release moves, which may be before the device has confirmed it.
+    fn interrupt_release(mut self, rig: &mut dyn TestRig, sequence: u64) -> anyhow::Result<()> {
+        let (boot, release_count) = (self.id.boot, rig.count_releases());
+        wait_until("a release", || {
+            let token = self.query_device(sequence, boot)?.fencing_token;
+            let request = self.create_release((sequence, token), TIMELY_NS);
+            self.driver.send_request(&request);
+            Ok((0..5).any(|_| observe_condition(|| rig.count_releases() > release_count)).then_some(()))
+        })?;
+        drop(self);
+        rig.restart_devices()?;
+        ensure!(
+            Self::start_boot(rig)?.wait_for_status(sequence, boot)? != ExecutionStatus::NotExecuted,
+            "durable memory: sequence number {sequence} is NotExecuted after a power cut during its effect; expected \
+             Unknown or Executed"
+        );
+        Ok(())
+    }
+
+    fn wait_for_status(&mut self, sequence: u64, command_boot: [u8; 8]) -> anyhow::Result<ExecutionStatus> {
+        wait_until("the status after a restart", || {
+            let status = self.query_device(sequence, command_boot)?.status;
+            Ok((status != ExecutionStatus::InProgress).then_some(status))
+        })
     }
 
     fn create_request(&mut self, sequence: u64, operation: DiscreteOperation) -> DiscreteRequest {
@@ -150,8 +174,8 @@ impl Actuator {
         Ok(self.exchange_request(&request)?.mark)
     }
 
-    /// Sends a release whose deadline is `remaining_ns` ahead, and waits for a reply.
-    fn send_release(&mut self, (sequence, fencing_token): (u64, u64), remaining_ns: i64) -> anyhow::Result<()> {
+    /// Returns a release whose deadline is `remaining_ns` ahead.
+    fn create_release(&mut self, (sequence, fencing_token): (u64, u64), remaining_ns: i64) -> DiscreteRequest {
         let actuation = DiscreteActuation {
             fencing_token,
             digest: EXECUTION_MARK.digest,
@@ -162,7 +186,12 @@ impl Actuator {
             deadline_ns: read_monotonic_ns() + remaining_ns,
         };
         self.actuated_through = self.actuated_through.max(Sequence(sequence));
-        let request = self.create_request(sequence, DiscreteOperation::Execute(actuation));
+        self.create_request(sequence, DiscreteOperation::Execute(actuation))
+    }
+
+    /// Sends a release, and waits for a reply.
+    fn send_release(&mut self, numbers: (u64, u64), remaining_ns: i64) -> anyhow::Result<()> {
+        let request = self.create_release(numbers, remaining_ns);
         self.exchange_request(&request).map(drop)
     }
 

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use gerrow::conformance::{TestRig, check_discrete_driver, check_surfaces_driver};
 use gerrow::driver::*;
-use gerrow::{FRAME_NS, Values, create_reference_law};
+use gerrow::{FRAME_NS, Sequence, Values, create_reference_law};
 
 use super::Rig;
 use crate::firmware::{LANE_COUNT, read_clock_ns};
@@ -19,12 +19,21 @@ enum Defect {
     Memory,
     /// Only a closure writes the memory.
     LateWrite,
+    /// A discrete device writes its memory after the effect, before it confirms.
+    EarlyEffect,
     /// The surface holds an output for 10 more frames.
     Timeout,
 }
 
-/// The last field says whether a closure has been sent.
-struct DefectiveRig(Rig, Defect, Rc<Cell<bool>>);
+/// What the drivers have passed on.
+#[derive(Default)]
+struct Traffic {
+    has_closure: Cell<bool>,
+    last_sent: Cell<Sequence>,
+    last_confirmed: Cell<Sequence>,
+}
+
+struct DefectiveRig(Rig, Defect, Rc<Traffic>);
 
 impl TestRig for DefectiveRig {
     fn get_drivers(&self) -> &dyn DriverFactory {
@@ -33,7 +42,12 @@ impl TestRig for DefectiveRig {
 
     fn restart_devices(&mut self) -> io::Result<()> {
         self.0.firmware = None;
-        if self.1 == Defect::Memory || self.1 == Defect::LateWrite && !self.2.get() {
+        let is_memory_lost = match self.1 {
+            Defect::LateWrite => !self.2.has_closure.get(),
+            Defect::EarlyEffect => self.2.last_sent > self.2.last_confirmed,
+            defect => defect == Defect::Memory,
+        };
+        if is_memory_lost {
             fs::remove_dir_all(&self.0.directory)?;
         }
         self.0.restart_devices()
@@ -59,7 +73,7 @@ impl DriverFactory for DefectiveRig {
             defect: self.1,
             lane,
             token: 0,
-            has_closure: self.2.clone(),
+            traffic: self.2.clone(),
         }))
     }
 
@@ -69,7 +83,7 @@ impl DriverFactory for DefectiveRig {
             defect: self.1,
             lane: 0,
             token: 0,
-            has_closure: self.2.clone(),
+            traffic: self.2.clone(),
         }))
     }
 }
@@ -81,7 +95,7 @@ struct Defective<D> {
     lane: usize,
     /// The device's current one.
     token: u64,
-    has_closure: Rc<Cell<bool>>,
+    traffic: Rc<Traffic>,
 }
 
 impl<D> Defective<D> {
@@ -90,7 +104,7 @@ impl<D> Defective<D> {
             Defect::Deadline => *deadline_ns += 50 * FRAME_NS,
             Defect::Fence => *fencing_token = self.token,
             Defect::Timeout if *deadline_ns > read_clock_ns() => *deadline_ns += 10 * FRAME_NS,
-            Defect::Memory | Defect::LateWrite | Defect::Timeout => {}
+            Defect::Memory | Defect::LateWrite | Defect::EarlyEffect | Defect::Timeout => {}
         }
     }
 }
@@ -103,7 +117,7 @@ impl SurfacesDriver for Defective<Box<dyn SurfacesDriver>> {
     }
 
     fn send_request(&mut self, request: &SurfaceRequest) {
-        self.has_closure.update(|has_closure| has_closure || request.closure.is_some());
+        self.traffic.has_closure.update(|has_closure| has_closure || request.closure.is_some());
         self.driver.send_request(request);
     }
 
@@ -124,15 +138,22 @@ impl DiscreteDriver for Defective<Box<dyn DiscreteDriver>> {
     fn send_request(&mut self, request: &DiscreteRequest) {
         let mut request = request.clone();
         if let DiscreteOperation::Execute(actuation) = &mut request.operation {
+            self.traffic.last_sent.update(|sequence| sequence.max(request.sequence));
             self.apply_defect(&mut actuation.fencing_token, &mut actuation.deadline_ns);
         }
-        self.has_closure
+        self.traffic
+            .has_closure
             .update(|has_closure| has_closure || matches!(request.operation, DiscreteOperation::Mark(Some(_))));
         self.driver.send_request(&request);
     }
 
     fn receive_reply(&mut self) -> Option<DiscreteReply> {
-        self.driver.receive_reply().inspect(|reply| self.token = reply.fencing_token)
+        let reply = self.driver.receive_reply()?;
+        if matches!(reply.status, ExecutionStatus::Executed { .. }) {
+            self.traffic.last_confirmed.set(self.traffic.last_sent.get());
+        }
+        self.token = reply.fencing_token;
+        Some(reply)
     }
 }
 
@@ -164,4 +185,10 @@ fn surface_that_holds_an_output_too_long_fails() {
         result.as_ref().is_err_and(|error| error.to_string().starts_with("timeout: the safe output came")),
         "{result:?}"
     );
+}
+
+#[test]
+fn device_that_moves_before_it_writes_its_memory_fails() {
+    let error = check_discrete_driver(&mut DefectiveRig(Rig::new(), Defect::EarlyEffect, Rc::default())).unwrap_err();
+    assert!(error.to_string().contains("power cut during its effect"), "{error:#}");
 }
