@@ -339,3 +339,31 @@ def test_p2_retry_of_a_rejected_attempt_shows_its_execution(gateway, page, is_co
         confirm_hazard(page, RELEASE, 0)
     expect(get_badges(page)).to_have_text("executed")
     assert gateway.list_actions() == ["release-cargo"]
+
+
+def test_setpoint_to_many_aircraft_is_not_stored_for_each_reply(fleet, page):
+    template, bodies = fleet.send_request("aircraft")["aircraft"][0], []
+
+    def execute_command(route):
+        bodies.append(route.request.post_data_json)
+        route.fulfill(json=bodies[-1] | {"state": "executed", "reason": None})
+
+    statuses = [template | {"number": number} for number in range(100)]
+    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": statuses}))
+    page.route("**/v1/aircraft/*/commands", execute_command)
+    page.goto(fleet.url)
+    expect(page.get_by_label("Select aircraft 1", exact=True)).to_be_attached()
+    page.get_by_role("button", name="Select matches").click()
+    page.get_by_text("Send a setpoint to 100 selected aircraft").click()
+    page.evaluate("""() => {
+        const setItem = Storage.prototype.setItem;
+        window.writeCount = 0;
+        Storage.prototype.setItem = function (...values) { writeCount += 1; setItem.apply(this, values); };
+    }""")
+    enter_text(page, "Heading (°)", "95")
+    page.get_by_role("button", name="Send", exact=True).click()
+    expect(page.locator(".summaries")).to_contain_text("100 executed")
+    assert len(bodies) == 100 and page.evaluate("writeCount") < 100
+    page.reload()
+    expect(page.locator(".summaries")).to_contain_text("100 executed")
+    page.unroute_all(behavior="ignoreErrors")

@@ -35,6 +35,7 @@ import { createPastFlightView } from "./telemetry.js";
 
 const POLL_PERIOD_MS = 1000;
 const AGE_PERIOD_MS = 200;
+const RENDER_PAUSE_FACTOR = 4;
 
 /** @param {string} reason */
 async function promptForToken(reason) {
@@ -109,10 +110,22 @@ function restartEventStream() {
   watchEvents(streamController.signal, handleEvent);
 }
 
-/** Renders once for all the changes of one animation frame. */
+/** Renders once for all the changes of one animation frame. A long rendering is followed by a longer pause, since
+ * commands leave the tab only in between. */
 function scheduleRender() {
-  cancelAnimationFrame(renderRequest);
-  renderRequest = requestAnimationFrame(() => view.renderSession?.());
+  if (isRenderScheduled) return;
+  isRenderScheduled = true;
+  const render = () => {
+    const startMs = performance.now();
+    isRenderScheduled = false;
+    // The browser's layout precedes the next task.
+    setTimeout(() => {
+      const endMs = performance.now();
+      nextRenderMs = endMs + Math.min(RENDER_PAUSE_FACTOR * (endMs - startMs), POLL_PERIOD_MS);
+    });
+    view.renderSession?.();
+  };
+  setTimeout(() => setTimeout(() => requestAnimationFrame(render), nextRenderMs - performance.now()));
 }
 
 /** @param {string} type @param {any} data */
@@ -177,7 +190,7 @@ let view = { element: main };
 let sessionController = new AbortController();
 let viewController = new AbortController();
 let streamController = new AbortController();
-let [renderRequest, streamStartMs] = [0, 0];
+let [isRenderScheduled, nextRenderMs, streamStartMs] = [false, 0, 0];
 
 sessionController.abort();
 signOutButton.onclick = () => {

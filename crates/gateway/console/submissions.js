@@ -100,6 +100,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
   /** How many final outcomes the storage has room for. */
   let maxStoredCount = Infinity;
   let unstoredCount = 0;
+  let isStorageStale = false;
 
   /** A fuel cut, and any command that it waits behind, must not wait for a setpoint to the whole fleet.
    * @template T @param {Submission} submission @param {boolean} isDelivery @param {() => Promise<T>} runTask */
@@ -112,6 +113,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
 
   /** A full storage must stop no command, so the oldest final outcomes are then kept only in memory. */
   function writeStorage() {
+    if (!isStorageStale) return;
+    isStorageStale = false;
     const finals = submissions.filter(({ outcome }) => isFinal(outcome.state));
     for (;;) {
       const unstored = new Set(finals.slice(maxStoredCount));
@@ -122,8 +125,9 @@ export function createSubmissionStore(operator, handleChange, signal) {
     }
   }
 
-  /** @param {Submission[]} newSubmissions */
-  function storeSubmissions(newSubmissions = submissions) {
+  /** Without `isImmediate`, the storage is written at the next poll, or when the page ends.
+   * @param {Submission[]} newSubmissions */
+  function storeSubmissions(newSubmissions = submissions, isImmediate = true) {
     if (signal.aborted) return;
     // A dismissed command keeps its position in the queue for as long as it can execute.
     submissions = newSubmissions.filter(
@@ -134,7 +138,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
       ({ request, outcome }) => request.action in HAZARD_LABELS && !isFinal(outcome.state),
     );
     urgentAircraft = new Set(urgent.map(({ aircraft }) => aircraft));
-    writeStorage();
+    isStorageStale = true;
+    if (isImmediate) writeStorage();
     handleChange();
   }
 
@@ -143,7 +148,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
   function setOutcome(submission, outcome) {
     if (isFinal(submission.outcome.state)) return;
     submission.outcome = outcome;
-    storeSubmissions();
+    // A setpoint to the whole fleet changes a thousand times. After a reload the gateway gives each state but `rejected`.
+    storeSubmissions(submissions, submission.request.action in HAZARD_LABELS || outcome.state === "rejected");
   }
 
   /** Returns whether a gateway gave a definite reply. @param {Submission} submission */
@@ -151,7 +157,6 @@ export function createSubmissionStore(operator, handleChange, signal) {
     // Only the first attempt can vouch that no gateway and no aircraft has seen the ID.
     const createBody = () => {
       submission.attemptCount += 1;
-      storeSubmissions();
       return { ...submission.request, is_new_id: submission.attemptCount === 1 };
     };
     try {
@@ -338,6 +343,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
   }
 
   resumeSubmissions();
+  addEventListener("pagehide", writeStorage, { signal });
+  signal.addEventListener("abort", writeStorage);
   return {
     listSubmissions: () => submissions.filter(({ isDismissed }) => !isDismissed),
     countUnstored: () => unstoredCount,
@@ -346,6 +353,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     retrySubmission: (submission) =>
       submission.request.action in HAZARD_LABELS ? retryHazard(submission) : sendSubmission(submission),
     async refreshOutcomes() {
+      writeStorage();
       const open = submissions.filter(({ outcome }) => !isFinal(outcome.state));
       await Promise.all(open.map((submission) => runLimited(submission, false, () => refreshOutcome(submission))));
     },
