@@ -28,6 +28,7 @@ VARIANTS = {
     "documented_fleet_change": ["--new-hosts", "--from-up", "--added-aircraft", "--removed-aircraft"],
     "expiring_setpoints_block_fuel_cut": ["--cargo"],
     "first_change_after_upgrade_resets_airframe": ["--secret-elsewhere"],
+    "frozen_sensor_beside_unequal_rates": ["--phase"],
     "group_setpoint_blocks_fuel_cut": ["--flying"],
     "mavlink_crossing_drops_command": ["--accepted", "--recovered"],
     "mavlink_fuel_cut_dropped_after_rearm": ["--fixed-port"],
@@ -46,6 +47,7 @@ VARIANTS = {
     "stale_replica_loses_setpoint": ["--snapshot"],
     "superseded_setpoint_after_failover": ["--cancelled"],
     "undated_first_attempt_with_paused_controllers": ["--fuel"],
+    "token_check_livelock": ["--stalled-disk"],
     "upgrade_forgets_evicted_release": ["--empty-disk"],
     "upgraded_refusals_become_unknown": ["--at-upgrade"],
 }

@@ -164,7 +164,9 @@ impl Gateway {
         operator: &Operator,
         slot_policy: SlotPolicy,
     ) -> Result<Command, ApiError> {
-        let (spec, ttl_ms, received_at_ms) = (request.parse_spec()?, request.get_ttl_ms()?, read_unix_time_ms());
+        let (spec, ttl_ms, arrival_time) = (request.parse_spec()?, request.get_ttl_ms()?, Instant::now());
+        self.0.group.wait_for_common_clock().await?;
+        let received_at_ms = read_unix_time_ms().saturating_sub(arrival_time.elapsed().as_millis() as u64);
         request.validate_issue_time(received_at_ms)?;
         operator.authorize_action(spec.action)?;
         self.validate_setpoint(aircraft, &spec).await?;

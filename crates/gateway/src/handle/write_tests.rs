@@ -54,3 +54,23 @@ fn submission_gets_429_only_if_no_earlier_call_can_still_store_it() {
     let error = submit_with_replies(|_| vec![Some(Err(ApiError::Overloaded(String::new())))]);
     assert_eq!(error, ApiError::Overloaded(String::new()));
 }
+
+#[test]
+fn submission_is_not_dated_before_the_replica_has_the_common_clock() {
+    let ((directory, writer, _reader), (driver, _inbox)) = (create_journal(), create_inbox().unwrap());
+    let (mut group, _threads) = start_replica(Membership::default(), writer, driver).unwrap();
+    let view = tokio::sync::watch::Sender::new(group.view.borrow().create_before_clock_readings());
+    group.view = view.subscribe();
+    let law = gerrow_law::create_reference_law().get_description().clone();
+    let gateway = Gateway::new(0, std::iter::empty(), law, directory.path().into(), group);
+    // To a clock that is a minute behind, a timely request is ahead.
+    let body =
+        serde_json::json!({"id": "cut", "action": "cut-fuel-valve", "issued_at_ms": read_unix_time_ms() + 60_000});
+    let (request, operator) = (
+        serde_json::from_value(body).unwrap(),
+        Operator { name: "day".into(), rights: crate::operators::Rights::Hazardous },
+    );
+    let submission = gateway.submit_command(0, &request, &operator, SlotPolicy::Reject);
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(submission);
+    assert!(matches!(result, Err(ApiError::Unavailable(_))), "{result:?}");
+}

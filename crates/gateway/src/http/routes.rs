@@ -29,6 +29,8 @@ use crate::operators::{Authenticator, Operator};
 use crate::setpoints::compute_range;
 use crate::{Gateway, SlotPolicy, console};
 
+/// Above the command line's 0.5 s, so that it asks another replica instead.
+const COMMON_CLOCK_TIMEOUT: Duration = Duration::from_millis(800);
 const MAX_BODY_BYTES: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WAIT_MS: u64 = 60_000;
@@ -280,6 +282,8 @@ async fn get_aircraft(State(gateway): State<Gateway>, aircraft: PathResult<u32>)
 /// Get the gateway's clock, replicas and actions
 #[utoipa::path(get, path = "/v1/gateway", responses((status = 200, description = "The gateway", body = GatewayInfo)))]
 async fn get_gateway(State(gateway): State<Gateway>) -> Json<GatewayInfo> {
+    // Clients date their commands by this reply, but it must also report a lost majority.
+    let _ = tokio::time::timeout(COMMON_CLOCK_TIMEOUT, gateway.get_group().wait_for_common_clock()).await;
     let envelope = gateway.get_law().envelope;
     let actions = CommandAction::ALL.map(|name| ActionInfo {
         name,

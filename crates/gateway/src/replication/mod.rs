@@ -98,9 +98,16 @@ pub struct GroupView {
     health: Vec<ReplicaHealth>,
     /// The indexes of the absent replicas without which this empty one forms no group.
     awaited_peers: Vec<usize>,
+    /// False after a start, while this machine's wall clock may still be corrected by the peers'.
+    has_common_clock: bool,
 }
 
 impl GroupView {
+    #[cfg(test)]
+    pub fn create_before_clock_readings(&self) -> Self {
+        Self { leader: None, has_common_clock: false, ..self.clone() }
+    }
+
     fn change_leader(&mut self, leader: Option<Leader>) {
         let number = leader.map(|leader| get_epoch(leader.term));
         if let Some(number) = number.filter(|&number| self.epoch.is_none_or(|epoch| epoch.number != number)) {
@@ -189,6 +196,7 @@ pub fn start_replica(
         epoch: None,
         health,
         awaited_peers: Vec::new(),
+        has_common_clock: replica_count == 1,
     });
     let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
     let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
@@ -322,6 +330,15 @@ impl Group {
         self.describe_outage()
     }
 
+    pub async fn wait_for_common_clock(&self) -> Result<(), ApiError> {
+        let mut view = self.view.clone();
+        tokio::select! {
+            biased;
+            Ok(()) = async { view.wait_for(|view| view.has_common_clock).await.map(drop) } => Ok(()),
+            outage = self.wait_for_outage() => Err(outage),
+        }
+    }
+
     pub async fn wait_for_leader(&self) -> Result<Leader, ApiError> {
         let mut view = self.view.clone();
         let deadline = view.borrow().change_time + LEADER_TIMEOUT;
@@ -357,8 +374,14 @@ mod view_tests {
     fn request_that_was_issued_before_the_first_epoch_may_have_been_forgotten() {
         for replica_count in [1, 3] {
             let health = vec![ReplicaHealth::Healthy; replica_count];
-            let mut view =
-                GroupView { leader: None, change_time: Instant::now(), epoch: None, health, awaited_peers: Vec::new() };
+            let mut view = GroupView {
+                leader: None,
+                change_time: Instant::now(),
+                epoch: None,
+                health,
+                awaited_peers: Vec::new(),
+                has_common_clock: true,
+            };
             view.change_leader(Some(Leader { index: 0, term: 1 }));
             let arrival_time = Instant::now() + Duration::from_millis(100);
             for (age_ms, expected) in [(None, false), (Some(50), false), (Some(600_000), true)] {

@@ -20,6 +20,8 @@ use crate::inbox::{InboxSender, Input, Relay, ReplySender, Request, TimedStatus}
 use crate::journal::{StoredLog, read_unix_time_us};
 
 const CLOCK_READING_INTERVAL_NS: i64 = 8 * TICK_NS;
+/// How long a replica that has a leader waits for the clock of the other peer, which may be down.
+const PEER_CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PASS_EVENTS: usize = 1024;
 
 pub enum Event {
@@ -150,7 +152,11 @@ impl Service {
         self.reads.retain(|_, read| !read.is_closed());
         self.is_read_due = !self.reads.is_empty();
         self.forwarded_calls.retain(|_, reply| !reply.is_closed());
-        self.peer_clocks.publish_correction();
+        let has_median = self.peer_clocks.publish_correction();
+        self.links.view.send_if_modified(|view| {
+            let is_overdue = view.leader.is_some() && view.change_time.elapsed() > PEER_CLOCK_TIMEOUT;
+            (has_median || is_overdue) && !std::mem::replace(&mut view.has_common_clock, true)
+        });
         if now_ns >= self.next_clock_reading_ns {
             self.next_clock_reading_ns = now_ns + CLOCK_READING_INTERVAL_NS;
             for receiver in (0..self.config.replica_count).filter(|&index| index != self.config.index) {

@@ -74,13 +74,23 @@ impl PeerClocks {
         self.correction_ns
     }
 
-    pub fn publish_correction(&mut self) {
+    /// Returns whether the median is known: from both peers, or from one that agrees with `own_ns`.
+    fn has_median(&self, own_ns: i64) -> bool {
+        let mut peers = self.bounds_ns.into_iter().flatten();
+        peers.clone().count() >= 2
+            || peers.any(|(low, high)| (low - TOLERANCE_NS..=high + TOLERANCE_NS).contains(&own_ns))
+    }
+
+    /// Returns whether the common clock is now known to be the median.
+    pub fn publish_correction(&mut self) -> bool {
         let before_ns = gerrow_runtime::clock::read_monotonic_ns();
         let unix_ns = read_machine_time_ns();
         // A pause between the two readings would look like an error of this clock.
-        if gerrow_runtime::clock::read_monotonic_ns() - before_ns < MILLISECOND_NS {
-            CORRECTION_NS.store(self.update_correction_ns(unix_ns - before_ns), Ordering::Relaxed);
+        if gerrow_runtime::clock::read_monotonic_ns() - before_ns >= MILLISECOND_NS {
+            return false;
         }
+        CORRECTION_NS.store(self.update_correction_ns(unix_ns - before_ns), Ordering::Relaxed);
+        self.has_median(unix_ns - before_ns)
     }
 }
 
@@ -103,6 +113,15 @@ mod tests {
         for times_ms in [[5000, 5000, 0], [5000, 5000, 90_000], [0, 5000, 90_000]] {
             assert_eq!([0, 1, 2].map(|index| find_common_time_ms(&times_ms, index, 0)), [5000; 3], "{times_ms:?}");
         }
+    }
+
+    #[test]
+    fn one_peer_gives_the_median_only_if_it_agrees() {
+        let (mut clocks, peer_ns) = (PeerClocks::default(), 5000 * MILLISECOND_NS);
+        clocks.handle_reading(1, ClockReading { unix_ns: peer_ns, earliest_ns: 0 }, 0);
+        assert_eq!([peer_ns, 0].map(|own_ns| clocks.has_median(own_ns)), [true, false]);
+        clocks.handle_reading(2, ClockReading { unix_ns: peer_ns, earliest_ns: 0 }, 0);
+        assert!(clocks.has_median(0));
     }
 
     #[test]
