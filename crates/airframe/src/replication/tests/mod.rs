@@ -449,6 +449,15 @@ fn p2_command_in_flight_is_denied_after_a_power_cut_of_every_host() {
     assert_eq!(query_lost_actuation(&mut flight), NotExecuted, "the command is unknown");
 }
 
+/// An expected failure: see journal/bug-150-two-hosts-wait-for-replica.md.
+#[test]
+#[should_panic = "the effect is not reported"]
+fn p2_effect_is_reported_on_two_machines_with_one_down() {
+    let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
+    flight.world.stop_host(1, Restart::KeptDisk);
+    assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }), "the effect is not reported");
+}
+
 #[test]
 fn p2_effect_is_reported_once_the_only_replica_returns() {
     for restart in [Restart::KeptDisk, Restart::EmptyDisk] {
