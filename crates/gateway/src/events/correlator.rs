@@ -52,6 +52,9 @@ pub struct Correlator {
     /// By lane: its latest run that consists mostly of missed frames.
     missed_runs: [MissedRun; 3],
     safe_state_end: Frame,
+    /// By lane: the frame of its latest boot.
+    #[serde(default)]
+    lane_boot_frames: [Frame; 3],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -100,10 +103,11 @@ impl Correlator {
         observation: Observation,
         findings: &mut Vec<Finding>,
     ) {
-        let Observation { frame, subject, change } = observation;
+        let Observation { subject, change, .. } = observation;
         if !subject.is_onboard() || !topology.has_peer(subject) || !can_observe(observer, observation) {
             return;
         }
+        let frame = self.correct_frame(observer, observation);
         let create_key = |condition| Key {
             condition,
             subject: if condition == Condition::SafeState { Process::SURFACES } else { subject },
@@ -162,6 +166,20 @@ impl Correlator {
             }
         }
         self.update_confirmed(topology, frame, has_moved, findings);
+    }
+
+    /// Returns the frame of `observation`. A restarted lane dates a safe state by the surface's checkpoint, which may be
+    /// older than the end of the previous one. If that has ended before the lane's boot, this is another.
+    fn correct_frame(&mut self, observer: Process, Observation { frame, subject, change }: Observation) -> Frame {
+        let Some(lane) = observer.get_lane().filter(|_| observer == subject) else { return frame };
+        match change {
+            ObservedChange::Booted(_) => self.lane_boot_frames[lane] = frame,
+            ObservedChange::Entered(Condition::SafeState) if self.lane_boot_frames[lane] > self.safe_state_end => {
+                return frame.max(self.safe_state_end + 1);
+            }
+            _ => {}
+        }
+        frame
     }
 
     /// Takes a lane's word that the surface has moved in `frame`, which ends every lane's earlier safe state. Returns

@@ -317,6 +317,18 @@ fn lane_that_dies_in_a_safe_state_neither_prolongs_it_nor_hides_the_next() {
 }
 
 #[test]
+fn safe_state_that_a_restarted_lane_dates_before_the_end_of_the_previous_one_is_stored() {
+    let (mut fixture, lane) = (Fixture::new(Topology::ONE_LANE), LANES[0]);
+    let first = [(105, Entered(SafeState)), (200, Left(SafeState))];
+    let second = [(400, Booted(BOOT)), (105, Entered(SafeState)), (420, Left(SafeState))];
+    for (frame, change) in first.into_iter().chain(second) {
+        fixture.send_page(lane, &[(frame, lane, change)]);
+    }
+    let expected = [(SafeStateEntered, 105), (SafeStateLeft, 200), (SafeStateEntered, 201), (SafeStateLeft, 420)];
+    assert_eq!(fixture.collect_safe_states(), expected);
+}
+
+#[test]
 fn safe_state_is_stored_once_although_a_lane_withdraws_it_before_the_surface_has_moved() {
     let mut fixture = Fixture::new(Topology::THREE_LANES);
     let changes = [(105, Entered(SafeState)), (99, Left(SafeState)), (105, Entered(SafeState)), (150, Left(SafeState))];

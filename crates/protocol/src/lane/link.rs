@@ -51,6 +51,11 @@ impl SurfaceLink {
         self.get_report().map_or(0, |report| frame.count_since(get_frame(report)))
     }
 
+    /// Returns the latest frame in which any report has shown an output. A restarted surface may have forgotten it.
+    pub fn get_last_output_frame(&self) -> Frame {
+        self.seed.map_or(Frame(0), |seed| seed.frame)
+    }
+
     pub fn get_grant(&self) -> Option<LaneGrant> {
         self.grant
     }

@@ -140,7 +140,8 @@ impl Lane {
         let is_outdated = is_resuming && age_frames > 1 && !self.peers.is_empty() && !announced.is_safe;
         let is_safe = report.is_safe() && !is_outdated || announced.miss_count >= SAFE_STATE_MISSED_FRAMES;
         if std::mem::replace(&mut self.announced.is_safe, is_safe) != is_safe {
-            let timeout_frame = last.frame.max(self.agreement.get_lock().get_frame()) + SAFE_STATE_MISSED_FRAMES + 1;
+            let output_frame = last.frame.max(self.link.get_last_output_frame());
+            let timeout_frame = output_frame.max(self.agreement.get_lock().get_frame()) + SAFE_STATE_MISSED_FRAMES + 1;
             let frame = if is_safe { timeout_frame } else { last.frame };
             context.record_event(Event::SafeState { frame: frame.min(context.get_frame()), entered: is_safe });
             context.endpoint.is_heartbeat_due = true;

@@ -28,6 +28,20 @@ fn p5_safe_state_whose_report_waited_through_a_pause_is_not_recorded() {
 }
 
 #[test]
+fn p5_safe_state_of_a_surface_that_restarts_on_an_older_summary_follows_its_last_reported_output() {
+    let (mut lane, mut process, _) = start_flying_lane();
+    process.set_frame(FRAME + 4);
+    let restarted =
+        SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 4, ..create_moved_report(FRAME - 40) };
+    deliver_report(&mut lane, &mut process, &restarted);
+    let mut entry_frames = process.take_events().into_iter().filter_map(|event| match event {
+        Event::SafeState { frame, entered: true } => Some(frame),
+        _ => None,
+    });
+    assert_eq!(entry_frames.next(), Some(FRAME + 4));
+}
+
+#[test]
 fn frames_with_a_record_count_as_missed_only_on_the_surface_s_word() {
     let (mut lane, mut process, report) = start_flying_lane();
     for frame in (1..=100).map(|offset| FRAME + offset) {
