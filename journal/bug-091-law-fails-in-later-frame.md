@@ -10,8 +10,8 @@
 
 1. A channel reports the epoch on whose reset the law has failed. When two do, the gateway signs setpoints for that epoch, and a reset carries them. One with which the law fails too is refused.
 2. No frame of such an epoch shows a setpoint's expiry, so a lane that is asked to close one ends the epoch. Otherwise it would stay `unknown`.
-3. After 1 s without an operator's setpoint, the gateway submits the previous value of each setpoint in turn, the latest first, as a command `rollback-…`. A channel binds it only in a reset
-   on which the law has failed without it. So a setpoint that is not the cause keeps its value, and so does the operator's if the law recovers by itself first.
+3. After 1 s without an operator's setpoint, the gateway submits the previous value of each setpoint in turn, the latest first, as a command `rollback-…`. A channel binds it only
+   [with proof](bug-284-harmless-setpoint-rolled-back.md) that the law fails without it. So a setpoint that is not the cause keeps its value, and so does the operator's if the law recovers by itself first.
 
 | Rejected | Why |
 |---|---|
@@ -46,7 +46,7 @@ and a law that has recovered by itself flies up to 6 s later.
 
 The gateway knew the previous values only from the reports that it had seen, so after its restart or a change of leader an operator had to send the correction.
 
-**Fix.** For a setpoint that it has not seen change, it takes the last executed command with another value from the journal, or from the records that it fetches. If the chain is complete and has none, it takes the initial value.
+**Fix.** It takes the last executed command with another value from the journal, or from the records that it fetches. If the chain is complete and has none, it takes the initial value.
 A rollback is never rolled back, and the command passes the envelope's check before it is signed. The query reads at most 64 rows for each setpoint, since a client may repeat one value for days; beyond that, the initial value is tried.
 
 **Tests.** `setpoint_is_rolled_back_after_a_restart_of_the_gateway_also_on_an_empty_disk`, `summary_has_the_last_execution_with_another_value`, and `check_late_failure` across a restart of the fleet.

@@ -11,8 +11,11 @@ use std::process::{Command, ExitCode};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use std::time::Duration;
+
 use gerrow::{ControlLaw, SensorFlags, Setpoints, define_fields};
-use service::{Service, run_gerrow};
+use rustix::process::Signal;
+use service::{Service, find_pid, run_gerrow, send_signal};
 
 /// Set in the environment of the program under test.
 const PROGRAM_VARIABLE: &str = "GERROW_TEST_FAILING_LAW";
@@ -24,6 +27,10 @@ const FAILURES: [(&str, bool); 5] =
 /// Added to the heading of a failure, which then begins once the file `FAILURE_FILE_NAME` exists.
 const LATE_HEADING_DEG: usize = 200;
 const FAILURE_FILE_NAME: &str = "fail-now";
+/// With this heading, the law then sleeps through a frame in each call.
+const OVERRUN_HEADING_DEG: usize = 300;
+/// While this file exists, the law aborts if it has only one sample.
+const SENSOR_FILE_NAME: &str = "needs-two-sensors";
 
 /// If set, the law prints in its first frames, and aborts after this many calls.
 const CALL_LIMIT_VARIABLE: &str = "GERROW_TEST_CALL_LIMIT";
@@ -49,7 +56,7 @@ impl ControlLaw for FailingLaw {
 
     fn initialize_state(&self, _: &Output, _: &Setpoints) {}
 
-    fn compute_output(&self, _: &mut (), sensors: &Sensors, _: SensorFlags, setpoints: &Setpoints) -> Output {
+    fn compute_output(&self, _: &mut (), sensors: &Sensors, flags: SensorFlags, setpoints: &Setpoints) -> Output {
         if let Ok(limit) = std::env::var(CALL_LIMIT_VARIABLE) {
             match CALL_COUNT.fetch_add(1, Ordering::Relaxed) {
                 count if count == limit.parse::<u32>().unwrap() => std::process::abort(),
@@ -61,7 +68,13 @@ impl ControlLaw for FailingLaw {
             return Output { throttle: 0.4 + offset };
         }
         let heading_deg = setpoints.heading_deg as usize;
-        let late_index = heading_deg.checked_sub(LATE_HEADING_DEG).filter(|_| Path::new(FAILURE_FILE_NAME).exists());
+        let is_late = Path::new(FAILURE_FILE_NAME).exists();
+        if is_late && heading_deg == OVERRUN_HEADING_DEG {
+            std::thread::sleep(Duration::from_millis(25));
+        } else if Path::new(SENSOR_FILE_NAME).exists() && flags.used.count_ones() == 1 {
+            std::process::abort();
+        }
+        let late_index = heading_deg.checked_sub(LATE_HEADING_DEG).filter(|_| is_late);
         match FAILURES.get(late_index.unwrap_or(heading_deg)).map(|&(name, _)| name) {
             Some("panic") => panic!("planted failure"),
             Some("invalid output") => Output { throttle: f32::NAN },
@@ -82,6 +95,23 @@ fn start_fleet(directory: &Path) -> Service {
     command.env(PROGRAM_VARIABLE, "1").env("RUST_BACKTRACE", "1").current_dir(directory);
     command.args("up --aircraft 1 --surface-lanes 3 --listen 127.0.0.1:0 --data-directory data".split(' '));
     Service::start_command(directory, command)
+}
+
+fn execute_heading(directory: &Path, service: &Service, heading_deg: usize) {
+    let address = service.wait_for_output("http://");
+    run_gerrow(directory, &format!("uplink 0 set-heading {heading_deg} --gateway http://{address}"), 0);
+}
+
+/// Waits until the gateway has submitted a rollback, and the channels have refused it.
+fn wait_for_refused_rollback(service: &Service) {
+    service.wait_for_json("/v1/commands", |page| {
+        let is_rollback = |command: &&serde_json::Value| command["id"].as_str().unwrap().starts_with("rollback-");
+        let states = Vec::from_iter(
+            page["commands"].as_array().unwrap().iter().filter(is_rollback).map(|command| &command["state"]),
+        );
+        assert!(states.iter().all(|&state| state != "executed"), "{page}");
+        states.iter().any(|&state| state == "refused")
+    });
 }
 
 /// P5: the setpoint is refused with its cause, and the aircraft flies on and takes the next one.
@@ -109,8 +139,7 @@ fn check_late_failure(index: usize, name: &str, has_restart: bool) {
     let directory = tempfile::tempdir().unwrap();
     let mut service = start_fleet(directory.path());
     service.wait_until_healthy(None);
-    let arguments = format!("uplink 0 set-heading {}", LATE_HEADING_DEG + index);
-    run_gerrow(directory.path(), &format!("{arguments} --gateway http://{}", service.wait_for_output("http://")), 0);
+    execute_heading(directory.path(), &service, LATE_HEADING_DEG + index);
     if has_restart {
         service.stop_process();
         service = start_fleet(directory.path());
@@ -123,6 +152,40 @@ fn check_late_failure(index: usize, name: &str, has_restart: bool) {
     });
     assert_eq!(service.release_cargo("after"), "executed");
     println!("test failing_law: late {name} ... ok");
+}
+
+/// P2, P5: a law that overruns blocks neither a discrete command nor a correction. Sleep is no evidence against the setpoint.
+fn check_late_overrun() {
+    let directory = tempfile::tempdir().unwrap();
+    let service = start_fleet(directory.path());
+    service.wait_until_healthy(None);
+    execute_heading(directory.path(), &service, OVERRUN_HEADING_DEG);
+    std::fs::write(directory.path().join(FAILURE_FILE_NAME), "").unwrap();
+    wait_for_refused_rollback(&service);
+    assert_eq!(service.release_cargo("meanwhile"), "executed");
+    execute_heading(directory.path(), &service, 100);
+    service.wait_until_healthy(None);
+    println!("test failing_law: late overrun ... ok");
+}
+
+/// P2: the channels omit the reset after its crashes, so the rollback is the first that they compute on the restored sensors.
+fn check_crash_on_samples() {
+    let directory = tempfile::tempdir().unwrap();
+    let service = start_fleet(directory.path());
+    let aircraft = service.wait_until_healthy(None);
+    execute_heading(directory.path(), &service, 120);
+    std::fs::write(directory.path().join(SENSOR_FILE_NAME), "").unwrap();
+    let pids = ["sensor:0", "sensor:1"].map(|name| find_pid(&aircraft, name));
+    pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    // Each channel crashes in flight, and in two resets.
+    wait::wait_until("nine crashes", || (service.read_output().matches("SIGABRT").count() >= 9).then_some(()));
+    pids.into_iter().for_each(|pid| send_signal(pid, Signal::CONT));
+    service.wait_until_healthy(None);
+    // It executes after any rollback.
+    assert_eq!(service.release_cargo("after"), "executed");
+    let page = service.wait_for_json("/v1/commands?action=set-heading&state=executed", |_| true);
+    assert_eq!(page["commands"].as_array().unwrap().len(), 1, "{page}");
+    println!("test failing_law: crash on samples ... ok");
 }
 
 /// `determinism` gives a verdict on a law that prints, names the frame in which one crashes, and finds a stored first input.
@@ -146,6 +209,8 @@ fn main() -> ExitCode {
         return gerrow::run_command_line(FailingLaw);
     }
     check_determinism_verdicts();
+    check_late_overrun();
+    check_crash_on_samples();
     for (heading_deg, (name, ends_process)) in FAILURES.into_iter().enumerate() {
         check_failure(heading_deg, name, ends_process);
         if ends_process {

@@ -33,9 +33,16 @@ pub struct LawDescription {
     pub initial_setpoints: Setpoints,
     #[serde(default)]
     pub envelope: Envelope,
-    /// The revision of sensor selection. 0 ignores the fields' tolerances.
+    /// The revision of sensor selection and of the calls of the law. 0 ignores the fields' tolerances.
     #[serde(default)]
     pub selection_version: u32,
+}
+
+impl LawDescription {
+    /// Returns whether a reset that carries a setpoint initializes the law with it, and not with the parent's.
+    pub fn resets_with_new_setpoint(&self) -> bool {
+        self.selection_version >= 3
+    }
 }
 
 /// The verdict of sensor selection for one frame. Bit N of each mask stands for `sensor:N`.

@@ -12,6 +12,10 @@ pub fn read_monotonic_ns() -> i64 {
     read_clock_ns(ClockId::Boottime)
 }
 
+pub(crate) fn read_thread_cpu_time_ns() -> i64 {
+    read_clock_ns(ClockId::ThreadCPUTime)
+}
+
 /// Returns Unix time minus monotonic time.
 pub fn measure_wall_offset_ns() -> i64 {
     // A preemption between the readings would distort one attempt, so the shortest of three counts.

@@ -33,11 +33,12 @@ impl Mailbox {
         if bytes.len() > capacity_bytes {
             return Err(io::Error::other(format!("the message has {} bytes; {capacity_bytes} fit", bytes.len())));
         }
-        let version = self.memory[VERSION].fetch_add(1, Relaxed);
+        // A writer that was killed here has left the version odd.
+        let version = self.memory[VERSION].fetch_or(1, Relaxed) | 1;
         fence(Release);
         self.memory[BYTE_COUNT].store(bytes.len() as u64, Relaxed);
         store_bytes(&self.memory[PAYLOAD..], &bytes);
-        self.memory[VERSION].store(version + 2, Release);
+        self.memory[VERSION].store(version + 1, Release);
         Ok(())
     }
 

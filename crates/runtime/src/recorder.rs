@@ -11,10 +11,11 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
-use gerrow_protocol::CrashCounter;
+use gerrow_protocol::{CrashCounter, ResetFailure};
 use gerrow_record::{Event, Frame, Note, Process, encode_entry};
 
 use crate::Mailbox;
+use crate::clock::{read_monotonic_ns, read_thread_cpu_time_ns};
 use crate::system::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};
 
 // Word indexes in the header page. The head and the tail count words and never wrap.
@@ -37,6 +38,8 @@ const IS_RECORD_FAILING: usize = 10;
 const CRASH_COUNT: usize = 11;
 const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
+/// See [`CrashCounter`]. It fits three samples of 16 fields.
+const FAILURE_MAILBOX: usize = HEADER_WORDS - 40;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
 
 /// The aircraft number of an entry that concerns every aircraft of its process, such as a gap.
@@ -78,11 +81,23 @@ impl CrashCounter for Ring {
     fn set_crash_count(&self, crash_count: u64) {
         self.memory[CRASH_COUNT].store(crash_count, SeqCst);
     }
+
+    fn read_failure(&self) -> Option<ResetFailure> {
+        self.get_failure_mailbox().take_message()
+    }
+
+    fn write_failure(&self, failure: &ResetFailure) {
+        self.get_failure_mailbox().post_message(failure).expect("a failure fits its mailbox");
+    }
+
+    fn read_clocks_ns(&self) -> (i64, i64) {
+        (read_monotonic_ns(), read_thread_cpu_time_ns())
+    }
 }
 
 impl Ring {
     /// Where the memory holds the mailbox of [`Self::get_mailbox`].
-    pub const MAILBOX_BYTES: Range<usize> = MAILBOX * 8..PAGE_BYTES;
+    pub const MAILBOX_BYTES: Range<usize> = MAILBOX * 8..FAILURE_MAILBOX * 8;
 
     /// Returns the size of the memory for a ring that holds at least `capacity_bytes` of entries.
     pub fn compute_size_bytes(capacity_bytes: usize) -> usize {
@@ -102,7 +117,11 @@ impl Ring {
 
     /// Returns the mailbox from the supervisor to the process.
     pub fn get_mailbox(&self) -> Mailbox {
-        Mailbox::new(self.memory.slice_words(MAILBOX..HEADER_WORDS))
+        Mailbox::new(self.memory.slice_words(MAILBOX..FAILURE_MAILBOX))
+    }
+
+    fn get_failure_mailbox(&self) -> Mailbox {
+        Mailbox::new(self.memory.slice_words(FAILURE_MAILBOX..HEADER_WORDS))
     }
 
     /// Tells the process whether the supervisor fails to store its events.

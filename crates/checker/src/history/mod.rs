@@ -245,7 +245,9 @@ impl History {
         let Some(law) = &self.law else { return Ok(()) };
         let describe_error = |error| format!("the record was voted, but recomputing it fails: {error}");
         let last_output = if context.resets_to_safe_output { &self.genesis.snapshot.output } else { &parent.output };
-        let reset_state = inputs.reset.then(|| law.initialize_state(last_output, &parent_setpoints));
+        let reset_setpoints =
+            if law.get_description().resets_with_new_setpoint() { *setpoints } else { parent_setpoints };
+        let reset_state = inputs.reset.then(|| law.initialize_state(last_output, &reset_setpoints));
         let reset_state = reset_state.transpose().map_err(describe_error)?;
         let Some(state) = reset_state.as_ref().or(parent.state.as_ref()) else { return Ok(()) };
         let step = law.compute_step(state, &inputs.samples, setpoints, &mut next_state).map_err(describe_error)?;

@@ -11,6 +11,7 @@
 //! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
 //! | a repair has failed | also those without a command that a peer lacks |
 //! | the law fails on a setpoint, or overruns with it twice | those without it |
+//! | a reset may carry a rollback | those without it, and with it only if the law fails on those |
 //!
 //! In every 16th frame, a sensor that the parent left out has until mid-frame.
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
@@ -28,7 +29,7 @@ use commands::CommandQueue;
 use gerrow_law::LawError;
 use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
-pub use reset_guard::{CrashCounter, ResetGuard};
+pub use reset_guard::{CrashCounter, ResetFailure, ResetGuard};
 use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
 use states::Computed;
 
@@ -206,6 +207,16 @@ impl Channel {
 
     /// Votes for the record of `parent` and `inputs`, once in each repair round.
     fn cast_vote(&mut self, parent: Parent, inputs: &FrameInputs, repair_round: u8, note: Note, context: &mut Context) {
+        if has_rollback(inputs) {
+            // P2: an earlier failure may have had another cause than the setpoint, such as its samples.
+            let plain = FrameInputs { command: None, ..inputs.clone() };
+            self.cast_vote(parent, &plain, repair_round, note, context);
+            let is_failure =
+                |attempt: &Attempt| (attempt.parent, attempt.digest) == (parent, None) && attempt.inputs == plain;
+            if !self.attempts.iter().any(is_failure) {
+                return;
+            }
+        }
         let earlier = self.attempts.iter().position(|attempt| attempt.parent == parent && attempt.inputs == *inputs);
         let digest = match earlier {
             Some(index) if self.attempts[index].sent_in_round >= repair_round => None,
@@ -250,10 +261,17 @@ impl Channel {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
         let is_plain_reset = inputs.reset && inputs.command.is_none();
         let base = self.parents.get_base(parent)?;
-        let compute_record = || base.compute_record(&*context.endpoint.law, frame, inputs, buffer);
-        let result = match is_plain_reset {
-            true => self.reset_guard.call_law(frame, context.get_process().get_index(), compute_record),
-            false => compute_record(),
+        let law = &*context.endpoint.law;
+        let compute_record = |inputs, buffer| base.compute_record(law, frame, inputs, buffer);
+        let result = if is_plain_reset {
+            let arguments = (base.get_setpoints(law), inputs.samples.clone());
+            let channel_index = context.get_process().get_index();
+            self.reset_guard.call_law((frame, channel_index), arguments, || compute_record(inputs, buffer))
+        } else if has_rollback(&inputs) {
+            let compute_rollback = |samples| compute_record(FrameInputs { samples, ..inputs.clone() }, Vec::new());
+            self.reset_guard.verify_rollback(compute_rollback).and_then(|()| compute_record(inputs, buffer))
+        } else {
+            compute_record(inputs, buffer)
         };
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
         if let Err(LawError::Failed(reason)) = &result {
@@ -287,6 +305,10 @@ impl Channel {
         self.parents.states.insert_computed(computed);
         Some(digest)
     }
+}
+
+fn has_rollback(inputs: &FrameInputs) -> bool {
+    inputs.command.as_ref().is_some_and(|command| command.body.is_rollback())
 }
 
 impl Hash for Channel {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use gerrow_law::surface::Summary;
-use gerrow_law::{Law, LawError, Step};
+use gerrow_law::{Law, LawError, Setpoints, Step};
 use gerrow_record::{Digest, Epoch, Frame};
 
 use crate::SAFE_STATE_MISSED_FRAMES;
@@ -40,6 +40,10 @@ impl<'a> Base<'a> {
         Self { epoch: record.epoch, summary: Some(record.create_summary(*digest)), continued: Some(parent) }
     }
 
+    pub fn get_setpoints(&self, law: &dyn Law) -> Setpoints {
+        self.summary.map_or(law.get_description().initial_setpoints, |parent| parent.setpoints)
+    }
+
     /// Runs the law. `state` is a buffer to reuse.
     pub fn compute_record(
         &self,
@@ -48,18 +52,17 @@ impl<'a> Base<'a> {
         inputs: FrameInputs,
         mut state: Vec<u8>,
     ) -> Result<Computed, LawError> {
-        let description = law.get_description();
-        let mut setpoints = self.summary.map_or(description.initial_setpoints, |parent| parent.setpoints);
-        let parent_state = match self.continued {
-            Some(parent) => &parent.state,
-            None => &law.initialize_state(&description.safe_output, &setpoints)?,
-        };
+        let mut setpoints = self.get_setpoints(law);
         let (parent_frame, parent, history) =
             self.summary.map(|parent| (parent.frame, parent.digest, parent.history)).unwrap_or_default();
         let command = inputs.command.as_ref().and_then(|command| {
             command.body.spec.apply_to(&mut setpoints);
             Some((command.body.spec.action.get_setpoint_index()?, command.body.compute_mark()))
         });
+        let parent_state = match self.continued {
+            Some(parent) => &parent.state,
+            None => &law.initialize_state(&law.get_description().safe_output, &setpoints)?,
+        };
         let Step { output, sensor_flags } = law.compute_step(parent_state, &inputs.samples, &setpoints, &mut state)?;
         let get_sensors = |inputs: &FrameInputs| inputs.samples.each_ref().map(Option::is_some);
         let is_ordinary = inputs.command.is_none()

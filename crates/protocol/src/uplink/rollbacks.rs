@@ -17,17 +17,9 @@ const ROLLBACK_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
 /// Covers the longest ground round trip.
 const ROLLBACK_TTL_MS: u32 = 3000;
 
-/// Each array has one element for each of `CommandAction::SETPOINTS`.
 #[derive(Clone, Debug, Default)]
 pub struct Rollbacks {
-    /// The summary in which the setpoints last changed.
-    summary: Option<Summary>,
-    /// Whether the law has failed on a reset with those setpoints, which are then no values to return to.
-    has_failed: bool,
-    previous_values: [Option<f32>; 3],
-    /// Whether this boot has seen the value change. Otherwise only the journal has the previous one.
-    has_seen_change: [bool; 3],
-    /// Since when the law has failed in this safe state, and the rollbacks that were tried in it.
+    /// Since when the law has failed in this safe state, and which of `CommandAction::SETPOINTS` were tried in it.
     failure: Option<(i64, [bool; 3])>,
 }
 
@@ -36,34 +28,11 @@ fn list_values(Setpoints { altitude_m, heading_deg, airspeed_m_s }: Setpoints) -
 }
 
 impl Rollbacks {
-    fn observe_summary(&mut self, summary: Summary) {
-        let known = *self.summary.get_or_insert(summary);
-        if summary.get_rank() <= known.get_rank() || summary.history.sequences == known.history.sequences {
-            return;
-        }
-        let (old_values, new_values) = (list_values(known.setpoints), list_values(summary.setpoints));
-        let has_changed: [bool; 3] = std::array::from_fn(|index| old_values[index] != new_values[index]);
-        for (index, previous) in self.previous_values.iter_mut().enumerate() {
-            self.has_seen_change[index] |= has_changed[index];
-            // The envelope ties the altitude, which is first, to the airspeed, which is last.
-            if index != 1 && has_changed[2 - index] {
-                *previous = None;
-            } else if has_changed[index] {
-                *previous = Some(old_values[index]).filter(|_| !self.has_failed);
-            }
-        }
-        (self.summary, self.has_failed) = (Some(summary), false);
-    }
-
     /// Returns the index and the previous value of the latest setpoint that this safe state has not yet tried.
-    fn take_candidate(&mut self, stored_values: [Option<f32>; 3], now_ns: i64) -> Option<(usize, f32)> {
-        let values: [_; 3] = std::array::from_fn(|index| {
-            if self.has_seen_change[index] { self.previous_values[index] } else { stored_values[index] }
-        });
+    fn take_candidate(&mut self, summary: &Summary, values: [Option<f32>; 3], now_ns: i64) -> Option<(usize, f32)> {
         let (_, tried) = self.failure.as_mut().filter(|(since_ns, _)| now_ns >= *since_ns + ROLLBACK_DELAY_NS)?;
-        let sequences = self.summary?.history.sequences;
         let candidates = (0..3).filter(|&index| !tried[index] && values[index].is_some());
-        let index = candidates.max_by_key(|&index| sequences[index])?;
+        let index = candidates.max_by_key(|&index| summary.history.sequences[index])?;
         tried[index] = true;
         Some((index, values[index]?))
     }
@@ -72,7 +41,7 @@ impl Rollbacks {
 impl Uplink {
     /// Returns the value that the journal shows before the one of setpoint `index` in `summary`. The value before a
     /// rollback is one with which the law has failed.
-    fn find_stored_value(&self, summary: &Summary, index: usize) -> Option<f32> {
+    fn find_previous_value(&self, summary: &Summary, index: usize) -> Option<f32> {
         let executed = self.setpoints.executed[index].as_ref().filter(|executed| {
             executed.get_sequence() == Some(summary.history.sequences[index])
                 && executed.get_origin().is_none_or(|origin| origin.issuer != Issuer::Rollback)
@@ -90,7 +59,6 @@ impl Uplink {
     pub(super) fn roll_back_setpoint(&mut self, now_ns: i64) {
         let Some(report) = self.monitor.select_lane_report(now_ns) else { return };
         let Some(summary) = report.summary else { return };
-        self.rollbacks.observe_summary(summary);
         if !report.safe_state {
             self.rollbacks.failure = None;
             return;
@@ -98,13 +66,12 @@ impl Uplink {
         if self.monitor.find_failed_epoch(now_ns).is_none_or(|epoch| epoch <= summary.epoch) {
             return;
         }
-        self.rollbacks.has_failed = true;
         self.rollbacks.failure.get_or_insert((now_ns, [false; 3]));
         if self.queue.iter().any(|open| open.get_actuator() == Process::SURFACES) {
             return;
         }
-        let stored_values = std::array::from_fn(|index| self.find_stored_value(&summary, index));
-        let Some((index, value)) = self.rollbacks.take_candidate(stored_values, now_ns) else { return };
+        let values = std::array::from_fn(|index| self.find_previous_value(&summary, index));
+        let Some((index, value)) = self.rollbacks.take_candidate(&summary, values, now_ns) else { return };
         let id = format!("rollback-{}-{}-{index}", self.codec.keys.get_aircraft(), report.frame);
         let id = id.try_into().expect("below 64 bytes");
         let spec = CommandSpec { id, action: CommandAction::SETPOINTS[index], value: Some(value) };

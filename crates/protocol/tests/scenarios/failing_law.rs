@@ -37,6 +37,29 @@ impl ControlLaw for LateFailingLaw {
     }
 }
 
+/// Fails on one sample with any setpoints, and in `initialize_state` with an altitude above 4,000 m.
+struct RestrictedLaw;
+
+impl ControlLaw for RestrictedLaw {
+    const NAME: &'static str = "restricted";
+    const VERSION: u32 = 1;
+    const SAFE_OUTPUT: AutopilotOutput = Autopilot::SAFE_OUTPUT;
+    const INITIAL_SETPOINTS: Setpoints = Autopilot::INITIAL_SETPOINTS;
+    /// The throttle.
+    type State = f32;
+    type Sensors = AutopilotSensors;
+    type Output = AutopilotOutput;
+
+    fn initialize_state(&self, _: &AutopilotOutput, setpoints: &Setpoints) -> f32 {
+        assert!(setpoints.altitude_m <= 4000.0);
+        setpoints.altitude_m / 4000.0
+    }
+
+    fn compute_output(&self, state: &mut f32, _: &AutopilotSensors, flags: SensorFlags, _: &Setpoints) -> Self::Output {
+        AutopilotOutput { throttle: if flags.used.count_ones() > 1 { *state } else { f32::NAN }, ..Self::SAFE_OUTPUT }
+    }
+}
+
 fn execute_setpoint(aircraft: &mut Aircraft, id: &str, action: CommandAction, value: f32) {
     aircraft.submit_command(id, action, Some(value), 10_000);
     aircraft.wait_for_state(id, CommandState::Executed, 100);
@@ -82,6 +105,42 @@ fn setpoint_is_rolled_back_after_a_restart_of_the_gateway_also_on_an_empty_disk(
         assert_eq!(aircraft.run_frames(200), 0);
         assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
     }
+}
+
+#[test]
+fn p2_setpoint_is_not_rolled_back_after_a_failure_that_the_samples_caused() {
+    for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
+        let mut aircraft = Aircraft::start_with_law(topology, create_law(RestrictedLaw));
+        execute_setpoint(&mut aircraft, "harmless", CommandAction::SetHeading, 120.0);
+        for (sensor_count, frame_count) in [(2, 20), (3, 80)] {
+            aircraft.drop_packets(move |packet| {
+                Process::SENSORS[..sensor_count].contains(&packet.sender)
+                    && matches!(packet.message, Message::Sample(_))
+            });
+            aircraft.run_frames(frame_count);
+        }
+        assert_eq!(aircraft.history.journal.len(), 2, "expected an open rollback");
+        aircraft.clear_filters();
+        aircraft.run_frames(20);
+        assert_eq!(aircraft.run_frames(300), 0);
+        assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+        assert!(aircraft.history.journal[1].state.is_final());
+    }
+}
+
+#[test]
+fn altitude_on_which_the_initialization_fails_is_rolled_back_although_an_airspeed_has_followed() {
+    let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(RestrictedLaw));
+    execute_setpoint(&mut aircraft, "good", CommandAction::SetAltitude, 2000.0);
+    execute_setpoint(&mut aircraft, "bad", CommandAction::SetAltitude, 4200.0);
+    execute_setpoint(&mut aircraft, "faster", CommandAction::SetAirspeed, 155.0);
+    assert_eq!(aircraft.run_frames(50), 0);
+    [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.pause_process(channel, 300 * MILLISECOND_NS));
+    wait_for_safe_state(&mut aircraft);
+    aircraft.wait_until(250, |aircraft| aircraft.is_flying());
+    aircraft.run_frames(20);
+    let Setpoints { altitude_m, airspeed_m_s, .. } = aircraft.get_applied_record().setpoints;
+    assert_eq!((altitude_m, airspeed_m_s), (2000.0, 155.0));
 }
 
 #[test]
