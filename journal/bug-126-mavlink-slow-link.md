@@ -24,7 +24,27 @@ answered the one after, and so on. Now a call that crosses another's acknowledge
 reports a failure. An acknowledgement is also withheld if it would arrive after four of the client's retransmission intervals. The tests are
 `next_call_finds_only_a_result_that_it_has_crossed` and `acknowledgement_that_would_arrive_after_the_senders_timeout_is_withheld`.
 
-**What is left.** If a call's first frames are lost, the gateway takes the timeout for later than it is, and the call directly after a
-timeout can still get the late result. The frames carry no count of the attempts, so a last attempt looks like a first one, which must be
-answered. `mavlink_late_ack_after_timeout` shows it. The same load then gave 0 wrong results in 61 calls, and 0 in 149 without loss; two nearly
-final versions gave 2 in 59 and 3 in 67.
+The same load then gave 0 wrong results in 61 calls, and 0 in 149 without loss; two nearly final versions gave 2 in 59 and 3 in 67. These
+rules caused bugs [212](bug-212-command-after-denial-dropped.md) and [213](bug-213-acknowledgement-withheld.md), and now apply only if four
+transmissions can have been sent.
+
+## What is left, and why it has no fix
+
+A call can take the result of the previous one if that is still on the link when the client times out. A `COMMAND_ACK` has no field that
+MAVSDK or pymavlink compare with a call, beyond the `MAV_CMD` and the IDs. So the gateway can only choose whether and when to send it.
+
+1. **MAVSDK, with a round trip above its interval of 0.5 s.** Take one frame that arrives after three missing sequence numbers. In one history
+   it is a first transmission, and the missing frames were other messages: a client of several aircraft sends those on other links all the
+   time. In the other it is the fourth, and the first three were lost. The gateway sees the same bytes at the same times. In the second
+   history any answer is late, and the next call takes it. Waiting for a further transmission leaves the same choice, since that can be the
+   fourth too. A gateway that is never wrong therefore never answers such a client, and MAV-2 is broken either way.
+2. **A link without a measurement,** because the client answers no ping or the first answer has not arrived. A retransmission that crosses
+   the acknowledgement equals one after a lost acknowledgement, as above.
+
+`mavlink_late_ack_after_timeout` shows the first case.
+
+**Rejected by reasoning.** Delaying the answer until a next call would have arrived makes that script pass, and only moves the interval in
+which a call takes it. Trusting a gap on a link that had none before helps only after a single burst of loss, and is one more guess.
+
+The client can avoid both: with a timeout above the command's duration and the round trip, or by waiting one round trip after a timeout. The
+`STATUSTEXT` before each acknowledgement names the command's ID.

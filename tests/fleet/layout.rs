@@ -171,7 +171,9 @@ fn gateway_gets_the_operators_and_revocations_of_each_gateway_whose_aircraft_it_
             |host, change| run_gerrow(directory, &format!("token {change} --token-file old/{host}/tokens.json"), 0);
         change_tokens("a", "add former --rights view");
         fs::create_dir(directory.join("old/b")).unwrap();
-        fs::copy(directory.join("old/a/tokens.json"), directory.join("old/b/tokens.json")).unwrap();
+        for name in ["tokens.json", "tokens.json.tracked"] {
+            fs::copy(directory.join("old/a").join(name), directory.join("old/b").join(name)).unwrap();
+        }
         change_tokens("a", "add first --rights view");
         change_tokens("b", "add second --rights view");
         change_tokens("b", "revoke former");

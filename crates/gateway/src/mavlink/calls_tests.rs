@@ -142,6 +142,8 @@ fn rearm_drops_a_retransmission_from_any_link_and_no_other_action() {
     (delayed.frame.confirmation, delayed.link_start_time) = (1, create_time(500));
     assert_eq!(add_frame(&mut log, delayed), None);
     assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_1, 0, 1000)), Some((1000, Role::Original)));
+    let restart = create_action(MavCmd::MAV_CMD_DO_ENGINE_CONTROL, 1, 1100);
+    assert_eq!(add_frame(&mut log, restart), Some((1100, Role::Original)));
 }
 
 #[test]
@@ -194,7 +196,10 @@ fn call_on_several_links_gets_one_command_and_one_acknowledgement() {
 fn frame_that_waited_in_a_paused_replica_is_ignored() {
     let mut log = CallLog::default();
     add_frame(&mut log, create_setpoint(3100, 1, 1, 500));
-    assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(3100, 0, 0, 0))), None);
+    // A link with its own counter has an unrelated sequence number.
+    for sequence in [0, 100] {
+        assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(3100, sequence, 0, 0))), None);
+    }
 }
 
 #[test]

@@ -151,6 +151,8 @@ impl Authenticator {
         confirmation::start_listener(self.clone(), gateway.clone(), &self.path);
         if self.is_replicated {
             tokio::spawn(self.clone().replicate_tokens(gateway.clone()));
+        } else {
+            confirmation::mark_as_tracked(&self.path);
         }
     }
 

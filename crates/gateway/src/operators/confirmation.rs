@@ -34,7 +34,7 @@ pub enum GroupTokens {
     /// What their journal holds after a merge with the file.
     Committed(TokenFile),
     NotReplicated,
-    /// No gateway runs, and no replica is known to use the file.
+    /// No gateway runs, and the file is known to have had no replica.
     NoGateway,
 }
 
@@ -64,6 +64,16 @@ fn get_marker_path(resolved_path: &Path) -> PathBuf {
 /// Does nothing in a directory that this user can't write; `gerrow token` then creates the marker.
 pub(super) fn mark_as_replicated(path: &Path) {
     let _ = resolve_path(path).and_then(|path| File::create_new(get_marker_path(&path)));
+}
+
+/// An empty file, which tells that the token file was created or used by a release that would have marked it as replicated.
+pub(super) fn get_tracking_marker_path(resolved_path: &Path) -> PathBuf {
+    resolved_path.with_added_extension("tracked")
+}
+
+/// Does nothing without a token file, or in a directory that this user can't write.
+pub(super) fn mark_as_tracked(path: &Path) {
+    let _ = fs::canonicalize(path).and_then(|path| File::create_new(get_tracking_marker_path(&path)));
 }
 
 fn bind_listener(path: &Path) -> io::Result<tokio::net::UnixListener> {
@@ -97,7 +107,7 @@ pub(super) fn start_listener(authenticator: Arc<Authenticator>, gateway: Gateway
     });
 }
 
-/// Has each gateway of this machine merge the token file `path`. Fails if a replica uses the file and doesn't confirm.
+/// Has each gateway of this machine merge the token file `path`. Fails if a replica may use the file and doesn't confirm.
 pub fn fetch_group_tokens(path: &Path) -> Result<GroupTokens> {
     let Ok(path) = resolve_path(path) else { return Ok(GroupTokens::NoGateway) };
     let owner = fs::metadata(&path).ok().map(|file| file.uid());
@@ -114,6 +124,10 @@ pub fn fetch_group_tokens(path: &Path) -> Result<GroupTokens> {
     let marker_path = get_marker_path(&path);
     if replies.is_empty() {
         ensure!(!marker_path.try_exists()?, "this machine's replica is not running");
+        ensure!(
+            owner.is_none() || get_tracking_marker_path(&path).try_exists()?,
+            "no gateway has used this file since it was upgraded or copied, and its gateway may have replicas"
+        );
         return Ok(GroupTokens::NoGateway);
     }
     Ok(match replies.into_iter().flatten().reduce(TokenFile::merge_with) {
@@ -126,4 +140,27 @@ pub fn fetch_group_tokens(path: &Path) -> Result<GroupTokens> {
             GroupTokens::NotReplicated
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_counts_as_unreplicated_only_if_this_release_has_created_or_used_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let [created_path, earlier_path] = ["created.json", "earlier.json"].map(|name| directory.path().join(name));
+        let is_unreplicated = |path| matches!(fetch_group_tokens(path), Ok(GroupTokens::NoGateway));
+        assert!(is_unreplicated(&created_path));
+        TokenFile::update_file(&created_path, |_| Ok(())).unwrap();
+        assert!(is_unreplicated(&created_path));
+
+        fs::copy(&created_path, &earlier_path).unwrap();
+        TokenFile::update_file(&earlier_path, |_| Ok(())).unwrap();
+        assert!(!is_unreplicated(&earlier_path));
+        mark_as_tracked(&earlier_path);
+        assert!(is_unreplicated(&earlier_path));
+        mark_as_replicated(&earlier_path);
+        assert!(!is_unreplicated(&earlier_path));
+    }
 }

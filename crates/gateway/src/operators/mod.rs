@@ -185,6 +185,9 @@ impl TokenFile {
         let mut tokens = Self::read_file(&path)?.unwrap_or_default();
         let result = change(&mut tokens)?;
         let write_file = || {
+            if !path.try_exists()? {
+                create_file()?.persist(confirmation::get_tracking_marker_path(&path))?;
+            }
             let mut file = create_file()?;
             let stored = StoredTokens { tokens: &tokens, checksum: tokens.compute_checksum() };
             file.write_all((serde_json::to_string_pretty(&stored)? + "\n").as_bytes())?;
