@@ -41,6 +41,26 @@ fn restart_keeps_the_position_the_hold_and_the_valve() {
     assert_eq!(host.wait_for_quantities(|_| true), last_quantities);
 }
 
+/// Opening a FIFO blocks, as a write to a stalled disk does.
+#[test]
+fn stalled_disk_stops_neither_an_effect_nor_the_outputs() {
+    let [host] = start_hosts(None);
+    let (mut lane, path) = (host.start_lane(0), host.get_checkpoint_path());
+    let fifo_path = path.with_extension("fifo");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, rustix::fs::Mode::RWXU).unwrap();
+    fs::rename(fifo_path, &path).unwrap();
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        assert_eq!(host.start_actuator(CutFuelValve).start_command(1), InProgress);
+        lane.send_output((1000, 0), [0.0, 0.0, 0.35], TIMEOUT_NS);
+        host.wait_for_quantities(|quantities| quantities.east_m > 100.0 && quantities.running_engine_count == 1.0);
+    }));
+    // The process can stop only once the blocked call has returned.
+    let _reader = fs::File::options().read(true).write(true).open(&path).unwrap();
+    fs::remove_file(path).unwrap();
+    drop(host);
+    assert!(result.is_ok());
+}
+
 #[test]
 fn p4_p5_physics_gets_only_timely_outputs_of_two_lanes_and_then_the_safe_output() {
     let (address, physics) = start_physics();
