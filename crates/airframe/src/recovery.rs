@@ -117,9 +117,13 @@ impl Recovery {
         if proof.is_none() {
             checkpoint.drop_tentative_setpoint();
         }
+        // A replica that was cut off may keep an intent that was given up, and whose `effect_count` another effect has taken.
+        let own_intent = self.local.stored.as_ref().and_then(|stored| stored.intent);
+        let is_unresolved = proof.is_none() && !checkpoint.devices.has_unconfirmed_effect();
+        checkpoint.intent.take_if(|intent| !is_unresolved || Some(*intent) != own_intent);
         for copy in self.iter_copies() {
             if checkpoint.lacks_effects(copy) {
-                checkpoint.unsent_step = None;
+                (checkpoint.unsent_step, checkpoint.intent) = (None, None);
                 checkpoint.devices.forget_effect();
                 checkpoint.devices.merge_effects(&copy.devices);
             }

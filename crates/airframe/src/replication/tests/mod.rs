@@ -207,6 +207,38 @@ fn p2_acknowledged_effects_survive_a_power_cut_of_every_host_and_the_loss_of_any
     }
 }
 
+/// The power is cut in each step of an effect, and a replica that may have synced it returns late.
+#[test]
+fn p2_power_cut_of_every_host_neither_reverses_an_effect_at_the_physics_nor_starts_or_repeats_one() {
+    for (placement, action) in [ONE_HOST, SEPARATE_HOST, TWO_HOSTS_ONE_LANE]
+        .into_iter()
+        .flat_map(|placement| [(placement, ReleaseCargo), (placement, CutFuelValve)])
+    {
+        let mut levels = std::collections::BTreeSet::new();
+        for step_count in 0..40 {
+            let mut flight = start_flight(step_count, placement);
+            flight.has_setpoints = false;
+            flight.execute_command(ReleaseCargo);
+            flight.submit_command(action);
+            (0..step_count).for_each(|_| flight.advance_step());
+            let (expected, hosts) = (get_levels(&flight), flight.world.list_hosts());
+            flight.lose_actuation();
+            hosts.iter().for_each(|&host| flight.world.stop_host(host, Restart::KeptDisk));
+            hosts.iter().filter(|&&host| host != 1).for_each(|&host| flight.world.start_host(host));
+            for _ in 0..2 {
+                for _ in 0..1000 {
+                    flight.advance_step();
+                    assert_eq!(get_levels(&flight), expected, "{placement:?}, {action:?} after {step_count} steps");
+                }
+                flight.world.start_hosts();
+            }
+            assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+            levels.insert((expected.1, expected.2));
+        }
+        assert_eq!(levels.len(), 2, "expected power cuts before and after the effect");
+    }
+}
+
 #[test]
 fn p2_effect_needs_the_replicas_of_the_channels_or_of_the_lanes() {
     let mut flight = start_flight(0, SEPARATE_HOST);
