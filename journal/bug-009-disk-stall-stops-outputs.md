@@ -8,7 +8,7 @@
 replication](bug-001-release-repeats-after-stale-replica.md) replace that write, and the serving thread writes no file. On a stalled disk a fuel cut
 takes effect in time, and only its report waits.
 
-**Test.** `stalled_disks_delay_an_outcome_and_neither_an_output_nor_an_effect`. The thread's freedom from the disk shows only on a real one:
-`disk_stall_stops_outputs`.
+**Test.** `stalled_disks_delay_an_outcome_and_neither_an_output_nor_an_effect`. That runs under virtual time, and still passed when the serving thread was made to open the file again.
+`stalled_disk_stops_neither_an_effect_nor_the_outputs` puts a FIFO in the file's place, and then fails. Script: `disk_stall_stops_outputs`.
 
 **Cost.** About 5 KiB more shared memory for each aircraft, and one more encoding of each checkpoint.

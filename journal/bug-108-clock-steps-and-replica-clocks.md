@@ -12,6 +12,10 @@ three computers', so a wait without a limit would let a partition block a fuel c
 **What has no fix.** A step that hides a pause between the round and the device. The device can only compare a deadline with a clock. The same holds for a lane, which can't afford a round in each frame; its late output counts
 only if a second lane sends it too.
 
+Take two runs of a lane that has a certified record of frame N, and has made its last check. In one it sends the output at once. In the other its machine stops for three frames, clock included, just before the send. The lane and its
+device read the same clocks and datagrams in both until the output has been taken, so they act alike. Taking it is required in the first, or no frame would have an output, and late in the second. A round of probes in each frame would only
+move the last check. Only a clock that goes on tells the runs apart, which is why the promise assumes a bounded clock error and the processes use `CLOCK_BOOTTIME`.
+
 **Tests.** `p3_actuator_whose_clock_stood_still_during_a_pause_does_not_execute_the_delivery_that_waited` and `actuator_whose_probes_get_no_reply_still_executes_within_the_window`.
 
 **Cost.** A non-repeatable command takes one round trip on the bus longer, and 10 more datagrams. While a computer is down, it also waits for the round's timeout of 2 ms and two round trips.

@@ -13,6 +13,9 @@ lanes' leaky bucket, and only the missed frame that followed opened the other pa
 A lock that one lane alone knows still costs 2 frames. That takes a lane that can't send and a second lane that is cut off in the same frame. The expected failure
 `p4_lock_that_only_one_lane_knows_costs_no_frame` has those two faults, and misses 1 frame.
 
+In that frame the third lane hears no other lane. It can't tell this run from one in which the other two have chosen a different record, so it must not apply its own, and one lane can't move the surface. No rule of the lanes alone saves
+that frame. The computers could relay acceptances under the lanes' own MACs. That was not built: it is a new path in every frame's agreement, for two faulty lanes of three, where liveness is promised for one.
+
 **The sensor.** The 48 of 80,000 frames were measured before [a later change](disputed-samples.md#with-one-channel-down). With six simulated hosts and 1% loss, it now costs 0 of 320,000 frames at the default
 hop. With 0.7 to 2.2 ms a hop it costs 8, against 0 without the fault; fewer repairs fit a frame there, and the promise ends at a round trip of 1 ms. Nothing was changed for it.
 

@@ -6,8 +6,8 @@ use gerrow_record::{CommandAction, CommandState, Process, RejectionCause, Topolo
 
 use crate::harness::*;
 
-/// Takes a heading from 200 to 220 at first, and fails with it from the 50th frame on and after any reset.
-struct LateFailingLaw;
+/// Takes a heading from 200 to 220 at first, and fails with it from the 50th frame on, and this many frames after any reset.
+struct LateFailingLaw(u32);
 
 impl ControlLaw for LateFailingLaw {
     const NAME: &'static str = "late-failing";
@@ -20,7 +20,7 @@ impl ControlLaw for LateFailingLaw {
     type Output = AutopilotOutput;
 
     fn initialize_state(&self, _: &AutopilotOutput, _: &Setpoints) -> u32 {
-        0
+        self.0
     }
 
     fn compute_output(
@@ -72,7 +72,7 @@ fn wait_for_safe_state(aircraft: &mut Aircraft) {
 #[test]
 fn setpoint_on_which_the_law_fails_later_is_rolled_back_and_no_other() {
     for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
-        let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw));
+        let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw(0)));
         execute_setpoint(&mut aircraft, "good", CommandAction::SetHeading, 120.0);
         aircraft.run_frames(30);
         execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
@@ -94,7 +94,7 @@ fn setpoint_on_which_the_law_fails_later_is_rolled_back_and_no_other() {
 #[test]
 fn setpoint_is_rolled_back_after_a_restart_of_the_gateway_also_on_an_empty_disk() {
     for disk in [Disk::Keep, Disk::Empty] {
-        let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw));
+        let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(0)));
         for (id, heading_deg) in [("old", 110.0), ("good", 120.0), ("bad", 210.0), ("repeated", 210.0)] {
             execute_setpoint(&mut aircraft, id, CommandAction::SetHeading, heading_deg);
         }
@@ -143,10 +143,20 @@ fn altitude_on_which_the_initialization_fails_is_rolled_back_although_an_airspee
     assert_eq!((altitude_m, airspeed_m_s), (2000.0, 155.0));
 }
 
+/// An expected failure (journal/bug-261-law-fails-just-after-each-reset.md).
+#[test]
+#[should_panic(expected = "the law still fails")]
+fn setpoint_on_which_the_law_fails_just_after_each_reset_is_rolled_back() {
+    let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(2)));
+    execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
+    aircraft.run_frames(500);
+    assert_eq!(aircraft.run_frames(100), 0, "the law still fails");
+}
+
 #[test]
 fn operator_s_setpoint_ends_the_safe_state_of_a_failing_law_or_is_refused_within_2_s() {
     for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
-        let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw));
+        let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw(0)));
         // The law fails with the previous heading too, so no rollback executes.
         execute_setpoint(&mut aircraft, "previous", CommandAction::SetHeading, 215.0);
         execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
