@@ -8,7 +8,7 @@ use gerrow_law::Law;
 use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Role};
 
 use crate::actuator::DiscreteActuator;
-use crate::channel::{Channel, CrashCounter, ResetGuard};
+use crate::channel::{Channel, FailureCounter, ResetGuard};
 use crate::clock::{ClockOutput, FrameClock};
 use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint, Machine};
@@ -94,8 +94,8 @@ impl OnboardNode {
         }
     }
 
-    /// Lets a channel outlast a law that crashes or hangs on the reset. The other roles ignore `counter`.
-    pub fn with_crash_counter(mut self, counter: Rc<dyn CrashCounter>) -> Self {
+    /// Lets a channel outlast a law that crashes, hangs or overruns on the reset. The other roles ignore `counter`.
+    pub fn with_failure_counter(mut self, counter: Rc<dyn FailureCounter>) -> Self {
         if let AnyMachine::Channel(channel) = &mut self.machine {
             channel.reset_guard = ResetGuard(Some(counter));
         }

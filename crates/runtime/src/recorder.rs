@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
-use gerrow_protocol::{CrashCounter, ResetFailure};
+use gerrow_protocol::{FailureCounter, ResetFailure};
 use gerrow_record::{Event, Frame, Note, Process, encode_entry};
 
 use crate::Mailbox;
@@ -34,11 +34,11 @@ const TAIL: usize = 8;
 /// See [`crate::watchdog`].
 const WORK_START_NS: usize = 9;
 const IS_RECORD_FAILING: usize = 10;
-/// See [`CrashCounter`].
-const CRASH_COUNT: usize = 11;
+/// See [`FailureCounter`].
+const FAILURE_COUNT: usize = 11;
 const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
-/// See [`CrashCounter`]. It fits three samples of 16 fields.
+/// See [`FailureCounter`]. It fits three samples of 16 fields.
 const FAILURE_MAILBOX: usize = HEADER_WORDS - 40;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
 
@@ -73,13 +73,13 @@ pub struct Ring {
     memory: SharedMemory,
 }
 
-impl CrashCounter for Ring {
-    fn get_crash_count(&self) -> u64 {
-        self.memory[CRASH_COUNT].load(Relaxed)
+impl FailureCounter for Ring {
+    fn get_failure_count(&self) -> u64 {
+        self.memory[FAILURE_COUNT].load(Relaxed)
     }
 
-    fn set_crash_count(&self, crash_count: u64) {
-        self.memory[CRASH_COUNT].store(crash_count, SeqCst);
+    fn set_failure_count(&self, failure_count: u64) {
+        self.memory[FAILURE_COUNT].store(failure_count, SeqCst);
     }
 
     fn read_failure(&self) -> Option<ResetFailure> {

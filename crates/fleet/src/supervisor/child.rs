@@ -112,7 +112,7 @@ impl OnboardProcess<'_> {
         (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
         let create_node = |config, law| {
             OnboardNode::new(config, law, drivers.sensor.clone(), read_monotonic_ns())
-                .with_crash_counter(Rc::new(ring.clone()))
+                .with_failure_counter(Rc::new(ring.clone()))
         };
         let mut node = wrap_node(config, Arc::clone(law), &create_node);
         // Start-up work is done at normal priority on any core, where it delays no frame.

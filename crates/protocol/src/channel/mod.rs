@@ -29,7 +29,7 @@ use commands::CommandQueue;
 use gerrow_law::LawError;
 use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
-pub use reset_guard::{CrashCounter, ResetFailure, ResetGuard};
+pub use reset_guard::{FailureCounter, ResetFailure, ResetGuard};
 use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
 use states::Computed;
 
@@ -282,7 +282,7 @@ impl Channel {
         let Computed { digest, ref record, ref state } = computed;
         let FrameInputs { ref samples, ref command, reset } = record.inputs;
         if !reset {
-            self.reset_guard.clear_crashes();
+            self.reset_guard.clear_failures();
         }
         let round = self.attempts.iter().filter(|attempt| attempt.digest.is_some()).count() as u8;
         let spec = command.as_ref().map(|command| command.body.spec.clone());

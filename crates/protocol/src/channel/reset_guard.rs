@@ -17,10 +17,10 @@ const CRASH_RETRY_INTERVAL_FRAMES: u64 = 150;
 const OVERRUN_RETRY_INTERVAL_FRAMES: u64 = 16;
 
 /// Counts the failures of a channel's resets, in memory that outlives its process. A write takes effect before it returns.
-pub trait CrashCounter {
-    fn get_crash_count(&self) -> u64;
+pub trait FailureCounter {
+    fn get_failure_count(&self) -> u64;
 
-    fn set_crash_count(&self, crash_count: u64);
+    fn set_failure_count(&self, failure_count: u64);
 
     /// Returns the last of the counted failures.
     fn read_failure(&self) -> Option<ResetFailure>;
@@ -51,7 +51,7 @@ enum FailureCause {
 
 /// Without a counter, as under virtual time, it has no effect.
 #[derive(Clone, Default)]
-pub struct ResetGuard(pub Option<Rc<dyn CrashCounter>>);
+pub struct ResetGuard(pub Option<Rc<dyn FailureCounter>>);
 
 impl ResetGuard {
     /// Calls `compute_reset`, which runs the law on the parent's `setpoints` and on `samples`. After [`MAX_FAILURE_COUNT`]
@@ -64,7 +64,7 @@ impl ResetGuard {
     ) -> Result<T, LawError> {
         let Some(counter) = &self.0 else { return compute_reset() };
         let last = counter.read_failure().filter(|last| last.setpoints == setpoints);
-        let last_count = if last.is_some() { counter.get_crash_count() } else { 0 };
+        let last_count = if last.is_some() { counter.get_failure_count() } else { 0 };
         let has_crashed = last.as_ref().is_some_and(|last| last.cause == FailureCause::Crash);
         let (is_retry_frame, description) = if has_crashed {
             let phase = frame.0 % (3 * CRASH_RETRY_INTERVAL_FRAMES);
@@ -77,7 +77,7 @@ impl ResetGuard {
         }
         let count_failure = |cause| {
             counter.write_failure(&ResetFailure { setpoints, samples: samples.clone(), cause });
-            counter.set_crash_count(if (cause == FailureCause::Crash) == has_crashed { last_count + 1 } else { 1 });
+            counter.set_failure_count(if (cause == FailureCause::Crash) == has_crashed { last_count + 1 } else { 1 });
         };
         count_failure(FailureCause::Crash);
         let (result, duration_ns, cpu_time_ns) = measure_call(&**counter, compute_reset);
@@ -86,9 +86,9 @@ impl ResetGuard {
             _ if duration_ns >= FRAME_NS => count_failure(FailureCause::Delay),
             (Err(LawError::NoValidSample), Some(last)) => {
                 counter.write_failure(&last);
-                counter.set_crash_count(last_count);
+                counter.set_failure_count(last_count);
             }
-            _ => counter.set_crash_count(0),
+            _ => counter.set_failure_count(0),
         }
         result
     }
@@ -99,7 +99,7 @@ impl ResetGuard {
         &self,
         compute_rollback: impl FnOnce(Samples) -> Result<T, LawError>,
     ) -> Result<(), LawError> {
-        let Some(counter) = self.0.as_ref().filter(|counter| counter.get_crash_count() >= MAX_FAILURE_COUNT) else {
+        let Some(counter) = self.0.as_ref().filter(|counter| counter.get_failure_count() >= MAX_FAILURE_COUNT) else {
             return Ok(());
         };
         let failure = counter.read_failure().filter(|failure| failure.cause != FailureCause::Delay);
@@ -112,13 +112,16 @@ impl ResetGuard {
     }
 
     /// Called when the law has continued a chosen record, so the reset that failed is over.
-    pub fn clear_crashes(&self) {
-        self.0.iter().filter(|counter| counter.get_crash_count() != 0).for_each(|counter| counter.set_crash_count(0));
+    pub fn clear_failures(&self) {
+        self.0
+            .iter()
+            .filter(|counter| counter.get_failure_count() != 0)
+            .for_each(|counter| counter.set_failure_count(0));
     }
 }
 
 /// Returns the result of `call`, its duration and its CPU time, in nanoseconds.
-fn measure_call<T>(counter: &dyn CrashCounter, call: impl FnOnce() -> T) -> (T, i64, i64) {
+fn measure_call<T>(counter: &dyn FailureCounter, call: impl FnOnce() -> T) -> (T, i64, i64) {
     let (start_ns, start_cpu_ns) = counter.read_clocks_ns();
     let result = call();
     let (end_ns, end_cpu_ns) = counter.read_clocks_ns();
@@ -141,13 +144,13 @@ mod tests {
         clocks_ns: Cell<(i64, i64)>,
     }
 
-    impl CrashCounter for TestCounter {
-        fn get_crash_count(&self) -> u64 {
+    impl FailureCounter for TestCounter {
+        fn get_failure_count(&self) -> u64 {
             self.count.get()
         }
 
-        fn set_crash_count(&self, crash_count: u64) {
-            self.count.set(crash_count);
+        fn set_failure_count(&self, failure_count: u64) {
+            self.count.set(failure_count);
         }
 
         fn read_failure(&self) -> Option<ResetFailure> {
@@ -214,7 +217,7 @@ mod tests {
         assert_eq!(list_call_frames(&counter, (0, SETPOINTS), None, 10..20), [0; 0]);
         let other_setpoints = Setpoints { heading_deg: 5.0, ..SETPOINTS };
         assert_eq!(list_call_frames(&counter, (0, other_setpoints), crash, 20..30), [20, 21]);
-        ResetGuard(Some(counter.clone())).clear_crashes();
+        ResetGuard(Some(counter.clone())).clear_failures();
         assert_eq!(list_call_frames(&counter, (0, other_setpoints), None, 30..32), [30, 31]);
     }
 
