@@ -7,8 +7,8 @@ Steps, with one onboard host on ext4 on a loop device, one gateway host, and ext
 3. The host starts again on that disk.
 With --control the power is cut 1 s later.
 
-Promises PHY-1 (the airframe keeps the valve across restarts) and DRV-1 (a device remembers its executions across a power
-cut). docs/airframe.md allows the command to stay `unknown`, and not that its effect is reversed.
+Promises PHY-1 (the airframe keeps the valve across restarts) and DRV-1 (a device remembers its executions across a
+power cut). docs/airframe.md allows the command to stay `unknown`, and not that its effect is reversed.
 
 The cause and the fix are in journal/bug-293-power-cut-reverses-effect.md.
 """
