@@ -16,7 +16,8 @@ physics that has that `effect_count` keeps the effect, and any other fails it, s
 | Only an intent on the airframe's own disk counts. | A replica that was cut off can keep one that was given up, and whose count a different effect has taken. |
 | The command stays `unknown`, and is marked as evicted. | The count identifies the effect only if the disk is no copy. A late replica that has the execution must not release once more. |
 
-**What remains.** If the sync takes longer than 30 ms and the power fails before it ends, the effect is still reversed. The alternative is a fuel cut that waits for the disk.
+**What remains.** If the sync takes longer than 30 ms and the power fails before it ends, the effect is still reversed. After such a cut the disk is the same whether or not the effect
+has started, so the only alternative is a fuel cut that waits for a stalled disk. `p2_power_cut_on_a_stalled_disk_reverses_no_effect` is the expected failure.
 
 **Test.** `p2_power_cut_of_every_host_neither_reverses_an_effect_at_the_physics_nor_starts_or_repeats_one` cuts the power in each step of an effect.
 

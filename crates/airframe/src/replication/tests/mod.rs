@@ -239,6 +239,20 @@ fn p2_power_cut_of_every_host_neither_reverses_an_effect_at_the_physics_nor_star
     }
 }
 
+/// An expected failure: see journal/bug-293-power-cut-reverses-effect.md.
+#[test]
+#[should_panic = "the valve is open again"]
+fn p2_power_cut_on_a_stalled_disk_reverses_no_effect() {
+    let mut flight = start_flight(0, ONE_HOST);
+    flight.world.hosts.values_mut().for_each(|host| host.is_disk_stalled = true);
+    flight.execute_command(CutFuelValve);
+    assert!(flight.world.physics.is_fuel_cut);
+    flight.world.stop_host(AIRFRAME_HOST, Restart::KeptDisk);
+    flight.world.start_hosts();
+    flight.advance_time(500);
+    assert!(flight.world.physics.is_fuel_cut, "the valve is open again");
+}
+
 #[test]
 fn p2_effect_needs_the_replicas_of_the_channels_or_of_the_lanes() {
     let mut flight = start_flight(0, SEPARATE_HOST);
