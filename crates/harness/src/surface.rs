@@ -149,8 +149,9 @@ impl<N: HarnessNode> World<N> {
         request: &SurfaceRequest,
         environment: &mut impl Environment,
     ) {
-        let (index, host_ns) = (get_lane_index(lane), self.get_instance(lane).read_clock_ns(self.now_ns));
-        self.devices.get_airframe().call_surface(|surface| surface.handle_request(index, request, host_ns));
+        let (index, mut request, now_ns) = (get_lane_index(lane), *request, self.now_ns);
+        self.convert_deadline(lane, request.closure.as_mut().map(|closure| &mut closure.deadline_ns));
+        self.devices.get_airframe().call_surface(|surface| surface.handle_request(index, &request, now_ns));
         self.serve_surface(environment);
     }
 

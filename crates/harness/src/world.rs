@@ -267,12 +267,19 @@ impl<N: HarnessNode> World<N> {
         self.devices.get_airframe().restart_discrete_devices(backup, first_token);
     }
 
+    /// Moves a deadline from the clock of `process` to virtual time. A device has one clock, on which it compares a
+    /// closure's deadline with the first request of any process.
+    pub(super) fn convert_deadline(&self, process: Process, deadline_ns: Option<&mut i64>) {
+        let offset_ns = self.now_ns - self.get_instance(process).read_clock_ns(self.now_ns);
+        deadline_ns.into_iter().for_each(|deadline_ns| *deadline_ns = deadline_ns.saturating_add(offset_ns));
+    }
+
     fn deliver_device_message(&mut self, environment: &mut impl Environment) {
         let now_ns = self.now_ns;
         let reply = match self.devices.in_flight.pop_front().expect("a device message is due").1 {
-            DeviceMessage::Request(actuator, request) => {
-                let host_ns = self.get_instance(actuator).read_clock_ns(now_ns);
-                Some((actuator, self.devices.get_airframe().handle_request(actuator, &request, host_ns)))
+            DeviceMessage::Request(actuator, mut request) => {
+                self.convert_deadline(actuator, request.operation.get_deadline_mut());
+                Some((actuator, self.devices.get_airframe().handle_request(actuator, &request, now_ns)))
             }
             DeviceMessage::EffectEnd { has_failed } => self.devices.get_airframe().confirm_effect(has_failed),
             DeviceMessage::Reply(actuator, reply) => {

@@ -210,8 +210,8 @@ impl<'a> SimulatedAircraft<'a> {
         let ground_link = &simulation.scenario.ground_link;
         let may_drop_copies = ground_link.loss + ground_link.corrupt > 0.0 || self.unsent_sequences.contains(&sequence);
         let may_drop_copies = may_drop_copies && !self.final_sequences.contains(&sequence);
-        let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.read_entries());
-        let mut entries = files.iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
+        let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.iter_log_entries());
+        let mut entries = files.into_iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
         let is_logged = entries.any(|entry| entry.to_record().sequence == sequence);
         // Sequence number 0 stands for a controller that has not been read, and by now both are running.
         sequence > Sequence(0) && !is_logged && (self.relies_on_devices || self.may_lose_journal && may_drop_copies)
