@@ -12,3 +12,5 @@ old connection's buffer. That second case was found by reading.
 **Tests.** `crates/gateway/src/handle/write_tests.rs`.
 
 **Cost.** A submission that meets a full queue just after a broken connection gets 503 instead of waiting for a slot.
+
+**The script.** It still exits with 1 on 829db40, in two runs of two. On later builds its submission got 200 in four runs of four, so it does not reach the 503. Only the unit tests do.

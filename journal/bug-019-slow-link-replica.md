@@ -10,10 +10,10 @@ an election had to finish within 250 to 350 ms, and a leader's lease of 225 ms h
 
 **Fix.** Timeouts count the time without a byte. An append has at most 64 KiB, unless one entry is larger, and repetitions are limited to 1 Mbit/s. The follower now catches up in 3.6 s and 2.2 MB.
 
-Each step of the handshake has its own 500 ms. Each replica measures its round trips, and above 100 ms it adds twice the excess to its election timeout, and three quarters of that to the lease.
+Each step of the handshake has its own 1 s. That was first 500 ms, with which replicas 600 ms apart never connected (`--600-ms`). A second SYN still follows an unanswered one after 500 ms, so a partition ends as fast as before. Each replica measures its round trips, and above 100 ms it adds twice the excess to its election timeout, and three quarters of that to the lease.
 
 **Rejected.** An empty first append needs no limit on repetitions, but the library ignores its acceptance if the follower's known index does not rise, and would stay in its probing state.
 
 **Tests.** `crates/gateway/src/replication/tests/links.rs`.
 
-**Cost.** A first append of 64 KiB that is lost is repeated after 0.5 s. Takeovers on long links are slower by design; on short ones nothing changes. A round trip above 500 ms still fails the handshake.
+**Cost.** A first append of 64 KiB that is lost is repeated after 0.5 s. Takeovers on long links are slower by design; on short ones nothing changes. A round trip above 1 s still fails the handshake.

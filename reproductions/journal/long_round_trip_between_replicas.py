@@ -2,7 +2,7 @@
 
 Steps: a proxy delays each replica's connections by 200 ms in each direction. A release
 must execute and every replica must show the aircraft as flying, also after the leader is killed. With `--control` the
-round trip is 20 ms.
+round trip is 20 ms, and with `--600-ms` that long.
 
 Promises: DUR-6 and API-9.
 
@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import socket
 import subprocess
+import sys
 import threading
 import time
 
@@ -21,7 +22,7 @@ from ground_core_support import IS_CONTROL, PROXY_MARK, PROXY_PORT, enter_isolat
 
 from fleet import run_main, wait_until
 
-DELAY_S = 0.01 if IS_CONTROL else 0.2
+DELAY_S = 0.01 if IS_CONTROL else 0.3 if "--600-ms" in sys.argv else 0.2
 TIMEOUT_S = 30
 
 

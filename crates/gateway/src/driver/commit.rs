@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use gerrow_protocol::uplink::ChainWrite;
-use gerrow_record::{CommandId, CommandState};
+use gerrow_record::{CommandId, CommandState, Frame};
 
 use crate::api::{AircraftEvent, Alert};
 use crate::inbox::{ReplySender, Request};
@@ -41,12 +41,20 @@ pub struct ParkedRequest {
     pub has_written: bool,
 }
 
+pub struct HeldDatagram {
+    pub aircraft: u32,
+    pub address: SocketAddr,
+    pub bytes: Vec<u8>,
+    /// See [`gerrow_protocol::uplink::Uplink::get_send_frame`].
+    pub send_frame: Option<Frame>,
+}
+
 /// What depends on one transaction.
 #[derive(Default)]
 pub struct Batch {
     aircraft: HashSet<u32>,
     ids: HashSet<CommandId>,
-    pub datagrams: Vec<(SocketAddr, Vec<u8>)>,
+    pub datagrams: Vec<HeldDatagram>,
     pub requests: Vec<ParkedRequest>,
     /// One for each edit.
     pub edit_replies: Vec<Option<ReplySender>>,
@@ -66,6 +74,8 @@ pub struct Committer {
     last_positions: HashMap<u32, u64>,
     /// Oldest first, each with the start of its commit.
     committing: VecDeque<(Batch, Instant)>,
+    /// Of the last two commits.
+    latencies: [Duration; 2],
 }
 
 fn count_changes(Transaction { writes, edits, events, alerts, .. }: &Transaction) -> usize {
@@ -121,10 +131,16 @@ impl Committer {
     }
 
     /// Takes the datagram if `aircraft` has writes that are not durable, and returns whether it did.
-    pub fn hold_datagram(&mut self, aircraft: u32, address: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn hold_datagram(
+        &mut self,
+        aircraft: u32,
+        address: SocketAddr,
+        datagram: &[u8],
+        send_frame: Option<Frame>,
+    ) -> bool {
         let Some(batch) = self.iter_batches().find(|batch| batch.aircraft.contains(&aircraft)) else { return false };
         if batch.datagrams.len() < MAX_HELD_DATAGRAMS {
-            batch.datagrams.push((address, datagram.to_vec()));
+            batch.datagrams.push(HeldDatagram { aircraft, address, bytes: datagram.to_vec(), send_frame });
         }
         true
     }
@@ -161,7 +177,14 @@ impl Committer {
 
     /// Returns what waited for the transaction that has committed, and when the commit started.
     pub fn finish_commit(&mut self) -> Option<(Batch, Instant)> {
-        self.committing.pop_front()
+        self.committing
+            .pop_front()
+            .inspect(|(_, start_time)| self.latencies = [start_time.elapsed(), self.latencies[0]])
+    }
+
+    /// Returns how long a commit takes. One slow commit doesn't change it.
+    pub fn estimate_latency(&self) -> Duration {
+        self.latencies[0].min(self.latencies[1])
     }
 
     /// Returns the batches, the latest first.
@@ -187,7 +210,7 @@ mod tests {
             let change = Change::Cancelled { operator: String::new() };
             committer.add_write(aircraft, index.to_string().parse().unwrap(), change);
         }
-        assert!(committer.hold_datagram(50, address, &[1]));
+        assert!(committer.hold_datagram(50, address, &[1], None));
         let mut committed_aircraft = Vec::new();
         while !committer.is_idle() {
             let aircraft = Vec::from_iter(committer.start_commit().unwrap().writes.iter().map(|write| write.aircraft));

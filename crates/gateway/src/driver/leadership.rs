@@ -53,7 +53,14 @@ impl<N: UplinkNode> Driver<'_, N> {
             let collector = Collector::new(aircraft, link.node.keys.get_topology(), state);
             let alert = AlertLatch::new(aircraft, view.find_alert(aircraft)?);
             let node = (self.wrap_uplink)(aircraft, uplink);
-            self.slots.push(Slot { node, deadline_ns: 0, collector, alert, inherited_gaps });
+            self.slots.push(Slot {
+                node,
+                deadline_ns: 0,
+                collector,
+                alert,
+                inherited_gaps,
+                early_datagrams: Default::default(),
+            });
         }
         // The last leader may have died between a commit and its events. A client may see a state twice, too.
         for command in view.list_unrecorded_changes()? {

@@ -14,7 +14,7 @@ mod routes;
 mod statuses;
 
 use std::borrow::BorrowMut;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -37,6 +37,7 @@ use crate::replication::Group;
 use crate::status::is_uplink_down;
 use crate::{AircraftLink, Gateway};
 pub use commit::Committer;
+use commit::HeldDatagram;
 use gaps::HeldRequest;
 pub use routes::RouteTable;
 use statuses::StatusTable;
@@ -57,6 +58,8 @@ const MAX_PASS_DATAGRAMS: usize = 1024;
 /// A poll can challenge every process of an aircraft. The socket holds the answers of this many aircraft; any that it
 /// dropped would cause further challenges.
 const POLL_BATCH_AIRCRAFT: usize = 8;
+/// For each aircraft. The state machine resends what is dropped.
+const MAX_EARLY_DATAGRAMS: usize = 4096;
 const FINAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An aircraft's [`Uplink`], or a wrapper around it. The calls of [`Node`] get the host's monotonic time.
@@ -77,11 +80,26 @@ struct Slot<N> {
     alert: AlertLatch,
     /// The newest missing record of each chain, when this leadership began.
     inherited_gaps: [Option<GapCause>; 4],
+    /// Those that wait for the report of their send frame, and for no commit.
+    early_datagrams: VecDeque<HeldDatagram>,
 }
 
 impl<N: UplinkNode> Slot<N> {
     fn read_local_ns(&self) -> i64 {
         self.node.convert_to_local_ns(read_monotonic_ns())
+    }
+
+    /// Sends `datagram`, whose commit has ended, as soon as its send frame is reported.
+    fn release_datagram(&mut self, datagram: HeldDatagram, effects: &mut Effects) {
+        if self.may_send(&datagram) {
+            effects.send_datagram(datagram.address, &datagram.bytes);
+        } else if self.early_datagrams.len() < MAX_EARLY_DATAGRAMS {
+            self.early_datagrams.push_back(datagram);
+        }
+    }
+
+    fn may_send(&self, datagram: &HeldDatagram) -> bool {
+        datagram.send_frame.is_none_or(|frame| self.node.borrow().is_frame_reported(frame))
     }
 }
 
@@ -339,6 +357,13 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
     }
 
     fn poll_node(&mut self, index: usize) {
+        let (slot, commit_latency) = (&mut self.slots[index], self.effects.committer.estimate_latency());
+        slot.node.borrow_mut().set_commit_latency(commit_latency.as_nanos() as i64);
+        while slot.early_datagrams.front().is_some_and(|datagram| slot.may_send(datagram))
+            && let Some(datagram) = slot.early_datagrams.pop_front()
+        {
+            self.effects.send_datagram(datagram.address, &datagram.bytes);
+        }
         let mut deadline_ns = self.call_node(index, N::poll).deadline_ns;
         if self.slots[index].node.borrow().needs_journal() {
             let aircraft = self.gateway.get_aircraft_range().start + index as u32;
@@ -362,14 +387,22 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         let aircraft = self.gateway.get_aircraft_range().start + index as u32;
         let (slot, now_ns) = (&mut self.slots[index], read_monotonic_ns());
         let result = call(&mut slot.node, now_ns, &mut self.outbox);
+        let send_frame = slot.node.borrow().get_send_frame();
         for action in self.outbox.actions.drain(..) {
             match action {
                 Action::Send { receiver, class, datagram } => {
                     let Some(addresses) = self.links[index].addresses.get(receiver.get_index()) else { continue };
                     let (address, datagram) = (addresses[class as usize], &self.outbox.bytes[datagram]);
-                    if is_status_request(datagram) || !self.effects.committer.hold_datagram(aircraft, address, datagram)
+                    let is_independent = is_status_request(datagram);
+                    if !is_independent && self.effects.committer.hold_datagram(aircraft, address, datagram, send_frame)
                     {
+                        continue;
+                    }
+                    if is_independent || send_frame.is_none() {
                         self.effects.send_datagram(address, datagram);
+                    } else {
+                        let datagram = HeldDatagram { aircraft, address, bytes: datagram.to_vec(), send_frame };
+                        slot.release_datagram(datagram, &mut self.effects);
                     }
                 }
                 Action::Record(event) => self.effects.record_event(aircraft, Process::GATEWAY, now_ns, event),

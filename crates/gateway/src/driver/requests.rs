@@ -143,16 +143,17 @@ impl<N: UplinkNode> Driver<'_, N> {
     }
 
     pub(super) fn handle_applied(&mut self, applied: Applied) {
-        let (metrics, commit) = (self.gateway.get_metrics(), self.effects.committer.finish_commit());
+        let (metrics, mut commit) = (self.gateway.get_metrics(), self.effects.committer.finish_commit());
         let accepted = applied.commands.iter().filter(|committed| !committed.command.is_fetched);
         accepted.for_each(|committed| metrics.observe_latencies(std::slice::from_ref(committed)));
-        if let Some((batch, start_time)) = &commit {
+        if let Some((batch, start_time)) = &mut commit {
             for Committed { command, first_new_stage } in &applied.commands {
                 self.effects.record_client_events(command, *first_new_stage);
                 self.recorded_event_id = command.event_id;
             }
-            for (address, datagram) in &batch.datagrams {
-                self.effects.send_datagram(*address, datagram);
+            for datagram in batch.datagrams.drain(..) {
+                let index = self.get_index(datagram.aircraft);
+                self.slots[index].release_datagram(datagram, &mut self.effects);
             }
             metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         }

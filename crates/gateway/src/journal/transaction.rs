@@ -4,8 +4,11 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use anyhow::Result;
+use gerrow_law::driver::Mark;
 use gerrow_protocol::message::Origin;
 use gerrow_protocol::uplink::CommandRecord;
+use gerrow_protocol::uplink::estimate_signing_time_ns;
+use gerrow_record::Digest;
 use gerrow_record::{CommandId, CommandState, Sequence};
 use rusqlite::types::Value;
 use rusqlite::{Connection, params, params_from_iter};
@@ -168,10 +171,23 @@ pub fn order_as_newest(connection: &Connection, entry: &mut Entry) -> Result<()>
     Ok(())
 }
 
-/// Gives a command from the aircraft's logs the first unused key from the time of its acceptance on.
-fn order_as_fetched(connection: &Connection, entry: &mut Entry, origin: &Origin) -> Result<()> {
-    // The positions order one aircraft's commands of one millisecond, which a fetch reads backwards.
-    let mut key = (origin.received_at_ms.saturating_mul(1000) + origin.position.unwrap_or(0) % 1000) as i64;
+/// Returns the history's key for a fetched command. The positions order one aircraft's commands of one millisecond, which a
+/// fetch reads backwards.
+fn compute_origin_key(origin: &Origin) -> u64 {
+    origin.received_at_ms.saturating_mul(1000) + origin.position.unwrap_or(0) % 1000
+}
+
+/// Like [`compute_origin_key`], for a command of a release without origins. Frame time follows the Unix time.
+fn estimate_record_key(record: &CommandRecord, mark: Mark) -> u64 {
+    // Before the chains, only a boot's first sequence number followed the frame.
+    let bound_frame = record.bound_frame.filter(|_| mark.digest == Digest::GENESIS);
+    let bound_ns = bound_frame.map_or(0, |frame| frame.get_start_ns() as u64);
+    estimate_signing_time_ns(mark.sequence).max(bound_ns) / 1000
+}
+
+/// Gives a command from the aircraft's logs the first unused key from `first_key` on.
+fn order_as_fetched(connection: &Connection, entry: &mut Entry, first_key: u64) -> Result<()> {
+    let mut key = first_key as i64;
     while connection.prepare_cached("SELECT 1 FROM commands WHERE order_key = ?")?.exists([key])? {
         key += 1;
     }
@@ -239,12 +255,15 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
                 let time_unix_us = origin.received_at_ms.saturating_mul(1000);
                 entry.stages.insert(0, Stage { state: CommandState::Queued, time_unix_us });
             }
-            match origin {
+            match (origin, record.mark) {
                 // A restoration that this gateway has just begun has no outcome and no rejection.
-                Some(origin)
+                (Some(origin), _)
                     if origin.position.is_some() || record.rejection_cause.is_some() || record.state.is_final() =>
                 {
-                    order_as_fetched(connection, entry, origin)?
+                    order_as_fetched(connection, entry, compute_origin_key(origin))?
+                }
+                (None, Some(mark)) => {
+                    order_as_fetched(connection, entry, estimate_record_key(record, mark).min(time_unix_us))?
                 }
                 _ => order_as_newest(connection, entry)?,
             }

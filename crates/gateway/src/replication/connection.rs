@@ -10,12 +10,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Membership;
 
 /// TCP's handshake and the authentication each take one round trip, and each has this timeout.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// When a second attempt joins one that is unanswered. TCP would repeat a lost SYN only after 1 s.
+const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
 /// The key of one direction, and the number of frames so far.
@@ -49,7 +51,17 @@ pub struct Connection {
 
 impl Connection {
     pub async fn connect_to_peer(membership: &Membership, peer_index: usize) -> Result<Self> {
-        let connect = TcpStream::connect(membership.replicas[peer_index].address);
+        let address = membership.replicas[peer_index].address;
+        let connect_again = async {
+            sleep(CONNECT_RETRY_DELAY).await;
+            TcpStream::connect(address).await
+        };
+        let connect = async {
+            tokio::select! {
+                result = TcpStream::connect(address) => result,
+                result = connect_again => result,
+            }
+        };
         let mut stream = BufStream::new(timeout(HANDSHAKE_TIMEOUT, connect).await??);
         stream.write_u8(membership.own_index as u8).await?;
         timeout(HANDSHAKE_TIMEOUT, Self::authenticate_peer(membership, stream, peer_index)).await?

@@ -337,15 +337,21 @@ impl Uplink {
 
     /// Reads or raises the marks for which that is due, and returns the next deadline.
     pub(super) fn poll_marks(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
-        let last_frame = self.monitor.get_reported_frame(now_ns).map_or(Frame(0), |frame| frame + VALIDITY_FRAMES);
+        let last_frame = self.compute_last_valid_frame(now_ns);
+        let mut has_closure = false;
         let chains = self.chains.iter_mut().filter(|_| self.recovery.have_earlier_commands_expired());
         let deadlines_ns = chains.filter_map(|chain| {
             let (topology, actuator) = (self.codec.keys.get_topology(), chain.actuator);
             topology.iter_actuator_processes(actuator).find(|&process| self.monitor.is_running(process, now_ns))?;
-            let send = |message: &_| send_message(&self.codec, &[actuator], message, outbox);
-            chain.poll_mark(&mut self.last_nonce, last_frame, now_ns, send)
+            let send = |message: &_| {
+                has_closure |= matches!(message, Message::MarkRequest { closure: Some(_), .. });
+                send_message(&self.codec, &[actuator], message, outbox)
+            };
+            chain.poll_mark(&mut self.last_nonce, last_frame.unwrap_or_default(), now_ns, send)
         });
-        deadlines_ns.filter(|&deadline_ns| deadline_ns > now_ns).min()
+        let deadline_ns = deadlines_ns.filter(|&deadline_ns| deadline_ns > now_ns).min();
+        last_frame.filter(|_| has_closure).into_iter().for_each(|last_frame| self.note_validity(last_frame));
+        deadline_ns
     }
 
     fn request_heads(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {

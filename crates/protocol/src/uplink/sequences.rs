@@ -1,12 +1,17 @@
 //! Sequence numbers, which rise across the gateway's boots whatever its journal has lost.
 
-use gerrow_record::{Frame, Sequence};
+use gerrow_record::{FRAME_NS, Frame, Sequence};
 
 use crate::config::BootId;
 
 /// Far more than a gateway numbers in a frame, so a boot's numbers are above any that it has forgotten.
 const SEQUENCES_PER_FRAME: u64 = 1024;
 const MAX_BOOT_STEP: u64 = 1 << 20;
+
+/// Returns a frame time that rises with `sequence`, and is near the one at which that number was allocated.
+pub fn estimate_signing_time_ns(sequence: Sequence) -> u64 {
+    u64::try_from(u128::from(sequence.0) * FRAME_NS as u128 / u128::from(SEQUENCES_PER_FRAME)).unwrap_or(u64::MAX)
+}
 
 #[derive(Clone, Debug, Hash)]
 pub struct SequenceAllocator {

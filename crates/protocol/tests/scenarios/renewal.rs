@@ -41,6 +41,41 @@ fn p3_dead_actuator_delays_a_fuel_cut_by_at_most_2_s_and_a_round_trip() {
     }
 }
 
+const LONG_ROUND_TRIP_FRAMES: u64 = 30;
+
+/// Returns the frames until a fuel cut has executed behind a release whose actuator crashes instead of executing it.
+fn measure_wait_behind_crash_loop(lifetime_frames: u64) -> u64 {
+    let mut aircraft = start_with_ground_round_trip(LONG_ROUND_TRIP_FRAMES);
+    aircraft.drop_packets(|packet| {
+        packet.receiver == Process::CARGO && matches!(packet.message, Message::CommandDelivery(_))
+    });
+    aircraft.submit_command("drop", CommandAction::ReleaseCargo, None, 60_000);
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    let mut frame_count = 0;
+    aircraft.wait_until(500, |aircraft| {
+        frame_count += 1;
+        if frame_count % lifetime_frames == 0 {
+            aircraft.restart_process(Process::CARGO, Disk::Keep);
+        }
+        aircraft.history.get_state("cut") == Some(CommandState::Executed)
+    })
+}
+
+#[test]
+fn p3_versions_for_new_boots_delay_a_fuel_cut_no_longer_than_a_dead_actuator_on_a_long_link() {
+    let frame_counts = [20, 35, 50, 65, 80].map(measure_wait_behind_crash_loop);
+    let max_frame_count = TWO_SECONDS_FRAMES + 2 * LONG_ROUND_TRIP_FRAMES;
+    assert!(frame_counts.iter().all(|&count| count <= max_frame_count), "{frame_counts:?}");
+}
+
+/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md). Any command takes one round trip.
+#[test]
+#[should_panic(expected = "the fuel cut has waited for over 2 s")]
+fn p3_unresponsive_actuator_is_given_up_within_2_s_on_a_long_link() {
+    let frame_count = measure_wait_behind_crash_loop(10);
+    assert!(frame_count <= TWO_SECONDS_FRAMES + LONG_ROUND_TRIP_FRAMES, "the fuel cut has waited for over 2 s");
+}
+
 #[test]
 fn p3_paused_actuator_delays_a_fuel_cut_by_at_most_2_s_across_a_gateway_restart() {
     for (is_replicated, disk) in [(false, Disk::Keep), (false, Disk::Empty), (true, Disk::Keep)] {

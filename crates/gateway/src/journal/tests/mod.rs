@@ -246,6 +246,23 @@ fn fetched_commands_keep_their_positions_and_their_order_in_the_history() {
     assert_eq!(commands, [5, 4, 3, 2, 1].map(|position| (create_id(position).id, Some(position))));
 }
 
+#[test]
+fn fetched_commands_without_an_origin_keep_their_order_in_the_history() {
+    let (_directory, mut writer, reader) = create_journal();
+    let fetch_command = |number: u64| {
+        let spec = create_spec(&number.to_string(), CommandAction::SetHeading);
+        let mark =
+            gerrow_law::driver::Mark { sequence: Sequence(1024 + number), digest: gerrow_record::Digest([1; 16]) };
+        let record = CommandRecord { mark: Some(mark), ..CommandRecord::new(spec.clone(), None) };
+        Write { aircraft: 0, id: spec.id, time_unix_us: 9_000_000, change: Change::Record(record.into()) }
+    };
+    let newer = create_submission(0, &create_spec("4", CommandAction::SetHeading), "day");
+    writer.commit_writes(&[Write { time_unix_us: 5_000_000, ..newer }]).unwrap();
+    writer.commit_writes(&[3, 2, 1].map(fetch_command)).unwrap();
+    let page = reader.begin_read().unwrap().search_history(&HistoryQuery::default(), 9).unwrap();
+    assert_eq!(Vec::from_iter(page.commands.iter().map(|command| command.id.as_str())), ["4", "3", "2", "1"]);
+}
+
 /// P3: the positions of one journal are in the order of execution.
 #[test]
 fn fetched_command_has_no_position_above_one_that_was_accepted_during_the_gap() {

@@ -296,3 +296,33 @@ fn surface_that_flies_setpoints_and_confirms_none_gets_more_after_2_s() {
         assert_eq!(gateway.wait_until(|gateway| gateway.get_signed(id).is_some()), Some(expected_frames));
     }
 }
+
+#[test]
+fn version_counts_its_validity_from_the_end_of_a_slow_commit_and_is_not_sent_before_that_frame_is_reported() {
+    for (round_trip_frames, commit_frames, lead_frames) in [(65, 20, 20), (65, 0, 0), (0, 20, 0), (0, 500, 50)] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.uplink.chains.iter_mut().for_each(|chain| chain.round_trip_ns = Some(round_trip_frames * FRAME_NS));
+        gateway.uplink.set_commit_latency(commit_frames * FRAME_NS);
+        gateway.submit_action("cut", CutFuelValve);
+        let (command, send_frame) = (gateway.get_signed("cut").unwrap(), FRAME + lead_frames);
+        assert_eq!(command.expiry, send_frame + VALIDITY_FRAMES);
+        assert_eq!(gateway.uplink.get_send_frame(), (lead_frames > 0).then_some(send_frame));
+        let mut successor = TestGateway::new(complete_journal(JournalSummary {
+            open: vec![gateway.journal["cut"].clone()],
+            ..Default::default()
+        }));
+        assert_eq!(gateway.wait_until(|gateway| gateway.uplink.is_frame_reported(send_frame)), Some(lead_frames));
+
+        // The next leader finds the version in the journal.
+        successor.run_frames(5);
+        let get_expiry = |(_, message): &_| match message {
+            Message::Uplink { command, .. } => Some(command.body.expiry),
+            _ => None,
+        };
+        let latest_expiry = successor.sent.iter().filter_map(get_expiry).max();
+        assert!(latest_expiry <= Some(FRAME + 5 + VALIDITY_FRAMES), "{latest_expiry:?}");
+        assert!(
+            successor.wait_until(|successor| successor.sent.iter().any(|sent| get_expiry(sent).is_some())).is_some()
+        );
+    }
+}

@@ -1,0 +1,65 @@
+//! Keeps the replicas' commit from using up the validity of a version or a closure.
+//!
+//! A datagram waits for the commit of what was journaled before it. On a long ground link too little validity would be
+//! left, so the expiry counts from a frame that is one commit ahead. P2: a starting gateway relies on no sent expiry being
+//! more than [`VALIDITY_FRAMES`] after a reported frame, so the driver also holds the datagram until that frame is reported.
+
+use gerrow_record::{FRAME_NS, Frame};
+
+use super::open_command::OpenCommand;
+use super::{Uplink, VALIDITY_FRAMES};
+
+/// Up to this sum of the ground round trip and the commit, the validity is enough. The lead would only add latency.
+const MAX_PLAIN_DELAY_NS: i64 = 50 * FRAME_NS;
+const MAX_LEAD_FRAMES: u64 = 50;
+
+#[derive(Clone, Debug, Default)]
+pub struct CommitLead {
+    latency_ns: i64,
+    /// See [`Uplink::get_send_frame`].
+    send_frame: Option<Frame>,
+}
+
+impl Uplink {
+    /// Says how long a commit takes. A driver that calls this must obey [`Self::get_send_frame`].
+    pub fn set_commit_latency(&mut self, latency_ns: i64) {
+        self.commit_lead.latency_ns = latency_ns;
+    }
+
+    /// Returns the frame that must be [reported](Self::is_frame_reported) before the last call's datagrams are sent.
+    pub fn get_send_frame(&self) -> Option<Frame> {
+        self.commit_lead.send_frame
+    }
+
+    /// Also true if the aircraft's frames have gone back, so that `frame` would block the link.
+    pub fn is_frame_reported(&self, frame: Frame) -> bool {
+        let reported = self.monitor.get_reported_frame(self.time.get_now_ns());
+        reported.is_some_and(|reported| reported >= frame || reported + 2 * MAX_LEAD_FRAMES < frame)
+    }
+
+    /// Returns the last frame for which a version or a closure that is created now may be valid.
+    pub(super) fn compute_last_valid_frame(&self, now_ns: i64) -> Option<Frame> {
+        let latency_ns = self.commit_lead.latency_ns;
+        let is_slow = self.generation.is_some() && self.estimate_round_trip_ns() + latency_ns > MAX_PLAIN_DELAY_NS;
+        let lead_frames = if is_slow { ((latency_ns / FRAME_NS) as u64).min(MAX_LEAD_FRAMES) } else { 0 };
+        Some(self.monitor.get_reported_frame(now_ns)? + VALIDITY_FRAMES + lead_frames)
+    }
+
+    /// Notes that this call sends something that is valid through `last_frame`.
+    pub(super) fn note_validity(&mut self, last_frame: Frame) {
+        if self.commit_lead.latency_ns > 0 && !self.is_frame_reported(last_frame - VALIDITY_FRAMES) {
+            self.commit_lead.send_frame = self.commit_lead.send_frame.max(Some(last_frame - VALIDITY_FRAMES));
+        }
+    }
+
+    pub(super) fn clear_reported_send_frame(&mut self) {
+        self.commit_lead.send_frame = self.commit_lead.send_frame.filter(|&frame| !self.is_frame_reported(frame));
+    }
+
+    /// Returns whether `open` has a version of an earlier leader, which that one may not yet have been allowed to send.
+    pub(super) fn is_inherited_version_early(&self, open: &OpenCommand, now_ns: i64) -> bool {
+        let reported_expiry = self.monitor.get_reported_frame(now_ns).map(|frame| frame + VALIDITY_FRAMES);
+        let max_expiry = if open.may_be_stale { self.recovery.earlier_expiry } else { reported_expiry };
+        self.generation.is_some() && open.signed_ns.is_none() && open.get_sent().map(|body| body.expiry) > max_expiry
+    }
+}
