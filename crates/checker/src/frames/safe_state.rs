@@ -16,8 +16,8 @@ use crate::moment::{MAX_ALIGNMENT_ERROR_NS, Moment};
 pub const SAFE_STATE_MISS_COUNT: u64 = 5;
 /// From the boundary of the last output's frame to the safe output.
 const TIMEOUT_NS: i64 = (SAFE_STATE_MISS_COUNT as i64 + 1) * FRAME_NS;
-/// A device process gives an output a quarter of a frame of jitter, and records no stall for a frame between two ticks.
-const MAX_TIMER_DELAY_NS: i64 = FRAME_NS / 4 + FRAME_NS;
+/// A device process polls its timer twice a frame, and records no stall below a frame.
+const MAX_TIMER_DELAY_NS: i64 = 2 * FRAME_NS;
 
 #[derive(Clone, Copy)]
 pub enum Change {
@@ -127,7 +127,7 @@ impl SafeState {
         let end = end.map(|moment| self.create_stamp(moment));
         let is_due = self.last_output.zip(end).is_some_and(|(last, end)| match last.stamp {
             Some(stamp) => is_overdue(context, stamp, end),
-            None => end.moment.aligned_ns.saturating_sub(last.get_boundary_ns()) > TIMEOUT_NS + 2 * FRAME_NS,
+            None => end.moment.aligned_ns.saturating_sub(last.get_boundary_ns()) > TIMEOUT_NS + MAX_TIMER_DELAY_NS,
         });
         let has_entry = self.changes.iter().any(|(change, _)| matches!(change, Change::Entry { .. }));
         self.is_interrupted |= !is_due && !has_entry;

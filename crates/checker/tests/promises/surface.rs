@@ -163,10 +163,10 @@ fn p5_safe_output_begins_after_exactly_five_frames_whatever_the_faults() {
         flight.get_event(AIRFRAME, 1205, 1).event = Event::SafeOutput { frame: Frame(frame), entered: true };
         flight.assert_violation(P5, detail);
     }
-    for (frame, offset_us, detail) in [(1204, 0, "only 100 ms"), (1206, 7000, "as late as 146 ms")] {
+    for (frame, detail) in [(1204, "only 100 ms"), (1208, "as late as 179 ms")] {
         let mut flight = create_flight();
-        flight.get_event(AIRFRAME, 1205, 1).time_ns = get_time_ns(frame, offset_us + 1);
-        flight.get_event(AIRFRAME, 1205, 2).time_ns = get_time_ns(frame, offset_us + 2);
+        flight.get_event(AIRFRAME, 1205, 1).time_ns = get_time_ns(frame, 1);
+        flight.get_event(AIRFRAME, 1205, 2).time_ns = get_time_ns(frame, 2);
         flight.assert_violation(P5, detail);
     }
     let mut flight = create_flight();
