@@ -143,6 +143,11 @@ impl Session {
             && last.wall_offset_ns.abs_diff(first.wall_offset_ns) < MAX_ERROR_NS
     }
 
+    /// Returns how far `later`, of the same boot, must move to continue this session's offset.
+    fn measure_host_clock_error_ns(&self, later: &Self) -> i64 {
+        self.end_ns.saturating_sub(self.last_header.end_ns).saturating_sub(later.offset_ns)
+    }
+
     fn find_first_lasting_period(&self) -> Option<Period> {
         self.frame_periods.iter().copied().find(|period| !period.is_provisional)
     }
@@ -285,10 +290,25 @@ fn join_overlapping_groups(sessions: &mut [Session], overlaps: &[(PeriodIndex, P
             continue;
         }
         let distance_ns = get_period(sessions, longer).shift_ns.saturating_sub(get_period(sessions, shorter).shift_ns);
-        if limit_distance_ns(sessions, fixed, moved, distance_ns).abs_diff(distance_ns) < MIN_STEP_NS {
+        // A long period outweighs the host's clock, which stands still while a virtual machine is paused.
+        let is_short = get_period(sessions, shorter).get_length_ns() < MAX_PROVISIONAL_NS;
+        if limit_distance_ns(sessions, fixed, moved, distance_ns).abs_diff(distance_ns) < MIN_STEP_NS
+            && !(is_short && contradicts_host_clock(sessions, fixed, moved, distance_ns))
+        {
             merge_groups(sessions, fixed, moved, distance_ns);
         }
     }
+}
+
+/// Returns whether moving the group `moved` by `distance_ns` misplaces it against a session of the same boot in `fixed`.
+fn contradicts_host_clock(sessions: &[Session], fixed: usize, moved: usize, distance_ns: i64) -> bool {
+    let members: Vec<_> = sessions.iter().filter(|session| [fixed, moved].contains(&session.group_index)).collect();
+    members.array_windows().any(|[earlier, later]| {
+        let later_distance_ns = if later.group_index == moved { distance_ns } else { distance_ns.saturating_neg() };
+        earlier.group_index != later.group_index
+            && earlier.is_on_same_boot(later)
+            && earlier.measure_host_clock_error_ns(later).abs_diff(later_distance_ns) > MAX_ERROR_NS
+    })
 }
 
 /// Two sessions of one boot are as far apart as their host's clock says. The shortest downtimes have the least drift.
@@ -301,7 +321,7 @@ fn join_groups_of_one_boot(sessions: &mut [Session]) {
         let (earlier, later) = (&sessions[index - 1], &sessions[index]);
         let (fixed, moved) = (earlier.group_index, later.group_index);
         if fixed != moved {
-            let distance_ns = earlier.end_ns.saturating_sub(earlier.last_header.end_ns).saturating_sub(later.offset_ns);
+            let distance_ns = earlier.measure_host_clock_error_ns(later);
             merge_groups(sessions, fixed, moved, limit_distance_ns(sessions, fixed, moved, distance_ns));
         }
     }
@@ -416,6 +436,14 @@ mod tests {
                 let short = [(10..provisional_end_s, Some(lead_s)), (provisional_end_s..14, Some(0))];
                 assert_aligned(&[steady, &[&[(0..5, Some(0))], &short, &[(20..30, Some(0))]]], true);
             }
+        }
+    }
+
+    #[test]
+    fn short_session_is_not_placed_by_a_frame_time_that_its_host_s_clock_contradicts() {
+        let steady: &[&[Blocks]] = &[&[(0..30, Some(0))]];
+        for lead_s in [-2, 5] {
+            assert_aligned(&[steady, &[&[(0..5, Some(0))], &[(10..12, Some(lead_s))], &[(20..30, Some(0))]]], false);
         }
     }
 
