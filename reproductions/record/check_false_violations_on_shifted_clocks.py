@@ -3,13 +3,11 @@
 Steps, with four onboard machines, three lanes, three replicas, 1% loss and ten commands a second:
 1. For 75 s, groups of hosts are killed or stopped, and restart with random --clock-offset-ms, some across a partition.
 2. All hosts stop cleanly, and `gerrow check` reads all their directories. No process has lied.
-With --control every offset is 0. The script shows the bug in most runs, not in all.
+With --control every offset is 0. The script showed the bug in most runs, not in all.
 
 Promises REC-1 and REC-2 (a gap gives `partly checked`, not a violation), and OPS-9 (any wall clocks).
 
-Cause: not traced. In the export of the "executed again" cases that were read, the setpoint was bound to one frame,
-each lane recorded it once, and no effect of the airframe is in the record. The checker seems to misalign the hosts'
-sessions, and to count two lanes' events as two executions.
+Fixed: see journal/bug-193-false-violations-on-shifted-clocks.md.
 """
 
 import itertools

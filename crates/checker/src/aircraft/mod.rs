@@ -296,6 +296,7 @@ impl AircraftChecker {
                 let (moment, output) = (Moment::from_event(event), output.clone());
                 if let Some(lane) = process.get_lane() {
                     self.last_applied = self.last_applied.max(frame);
+                    self.ledger.add_applied_frame(frame);
                     self.tallies.add_application(
                         lane,
                         frame,

@@ -122,6 +122,11 @@ pub struct Ledger {
     submitted_ids: Vec<CommandId>,
     /// The highest rank so far, and the time of the latest first submission.
     highest_rank: Option<(Rank, i64)>,
+    /// When each run of positions but the first began.
+    run_starts_ns: Vec<i64>,
+    /// The lowest frame that a lane applied, and the time of the first signature.
+    first_applied_frame: Option<Frame>,
+    first_signed_ns: Option<i64>,
     /// Aligned time minus frame time at the edges of the gaps, in frames.
     gap_offset_frames: BTreeSet<i64>,
     /// For `set-altitude` and `set-airspeed`, the indexes in `submitted_ids`.
@@ -148,7 +153,9 @@ impl Ledger {
                     command.reuses.push((aligned_ns, spec.clone()));
                 }
                 if command.accepted.is_none() {
-                    let rank = self.assign_rank(context, *position, aligned_ns);
+                    let inherited_run = self.find_inherited_run(context, &spec.id, aligned_ns);
+                    let rank = inherited_run
+                        .map_or_else(|| self.assign_rank(context, *position, aligned_ns), |run| (run, *position));
                     self.get_command(&spec.id).accepted = Some((spec.clone(), rank));
                     let index = self.submitted_ids.len();
                     self.get_command(&spec.id).submission_index = index;
@@ -162,6 +169,7 @@ impl Ledger {
             Event::Signed { spec, sequence, expiry } => {
                 let signature = Signature { spec: spec.clone(), sequence: *sequence, expiry: *expiry };
                 self.get_command(&spec.id).signatures.push(signature);
+                self.first_signed_ns.get_or_insert(aligned_ns);
             }
             Event::Bound { id, frame } => {
                 self.get_command(id).bindings.push(Binding { frame: *frame, channel: process, moment });
@@ -175,6 +183,15 @@ impl Ledger {
         }
     }
 
+    /// Returns the run in which `id` was first bound, if a gateway has started between that and the submission at
+    /// `time_ns`, which it then records from its journal.
+    fn find_inherited_run(&self, context: &Context, id: &CommandId, time_ns: i64) -> Option<u64> {
+        let bound_ns = self.commands[id].bindings.first()?.moment.aligned_ns;
+        let is_inherited =
+            !context.are_faults_recorded() && context.impairments.has_lost_disk(Process::GATEWAY, bound_ns..=time_ns);
+        is_inherited.then(|| self.run_starts_ns.partition_point(|&start_ns| start_ns <= bound_ns) as u64)
+    }
+
     /// A new leader records inherited submissions in any order, so a lower `position` starts a new run only if the
     /// journal can have been lost since the previous one. A runner counts the positions itself.
     fn assign_rank(&mut self, context: &Context, position: u64, time_ns: i64) -> Rank {
@@ -184,6 +201,7 @@ impl Ledger {
             && position <= highest_position
             && (impairments.has_lost_disk(Process::GATEWAY, previous_ns..=time_ns)
                 || impairments.has_gap_edge(Process::GATEWAY, previous_ns..=time_ns));
+        self.run_starts_ns.extend(is_new_run.then_some(time_ns));
         let rank = (run + u64::from(is_new_run), position);
         self.highest_rank = Some((rank.max((run, highest_position)), time_ns));
         rank
@@ -192,6 +210,10 @@ impl Ledger {
     /// Notes which frames a gap can hold, given the `event` at one of its edges. Frame time can step inside it.
     pub fn add_gap_edge(&mut self, event: &RecordedEvent) {
         self.gap_offset_frames.insert(event.aligned_ns.saturating_sub(event.frame_time_ns) / FRAME_NS);
+    }
+
+    pub fn add_applied_frame(&mut self, frame: Frame) {
+        self.first_applied_frame = Some(self.first_applied_frame.map_or(frame, |first| first.min(frame)));
     }
 
     pub fn add_takeover(&mut self, frame: Frame) {

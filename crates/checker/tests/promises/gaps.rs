@@ -81,9 +81,7 @@ fn p3_setpoint_may_have_executed_in_any_unchecked_frame() {
 #[test]
 fn p2_restart_of_a_gateway_excuses_only_a_command_that_can_have_been_open() {
     let create_flight = |restart_frame| {
-        let mut flight = Flight::new();
-        flight.manifest.kind = FlightKind::Up;
-        flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
+        let mut flight = create_service_flight();
         for (id, position, frame) in [("dropped", 2, 1600), ("later", 3, 14_000)] {
             flight.add_event(Process::CLIENT, frame, 0, Event::Submitted { spec: create_release(id), position });
         }
@@ -93,4 +91,62 @@ fn p2_restart_of_a_gateway_excuses_only_a_command_that_can_have_been_open() {
     };
     assert!(create_flight(13_999).check_events().verdicts[&P2].held);
     create_flight(14_001).assert_violation(P2, "`dropped` has no reported outcome");
+}
+
+fn create_service_flight() -> Flight {
+    let mut flight = Flight::new();
+    flight.manifest.kind = FlightKind::Up;
+    flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
+    flight
+}
+
+#[test]
+fn p3_setpoint_before_the_first_recorded_output_is_late_only_without_a_gap() {
+    let (processes, frames) = ([Process::AIRFRAME, Process::SURFACES, Process::DEVICES[0]], 800..CLIMB_FRAME + 20);
+    let mut flight = create_service_flight();
+    flight.remove_events(&processes, frames.clone());
+    flight.assert_violation(P3, "outside 0 to 5 frames");
+    flight.add_gap(&processes, frames);
+    assert_eq!(flight.assert_clean().commands.counts.executed, 2);
+}
+
+#[test]
+fn p3_acknowledgement_from_an_older_journal_must_name_a_frame_before_the_record() {
+    let create_flight = |frame| {
+        let (mut flight, spec) = (create_service_flight(), create_release("restored"));
+        flight.add_event(Process::CLIENT, 1050, 0, Event::Submitted { spec: spec.clone(), position: 0 });
+        flight.add_event(Process::CLIENT, 1050, 1, Event::Acknowledged { id: spec.id, frame: Frame(frame) });
+        flight
+    };
+    create_flight(FRAMES.start - 1).assert_clean();
+    create_flight(FRAMES.start).assert_violation(P3, "but did not execute");
+}
+
+#[test]
+fn p2_failure_from_an_older_journal_must_precede_the_first_signature() {
+    let create_flight = |frame| {
+        let (mut flight, spec) = (create_service_flight(), create_release("restored"));
+        flight.add_event(Process::CLIENT, frame, 0, Event::Submitted { spec: spec.clone(), position: 9 });
+        let failure = Event::Reported { id: spec.id, state: CommandState::Failed, reason: String::new() };
+        flight.add_event(Process::CLIENT, frame, 1, failure);
+        flight
+    };
+    create_flight(1050).assert_clean();
+    create_flight(1150).assert_violation(P2, "its device never tried");
+}
+
+/// `first` executes before `second`, and only a restored gateway records its submission.
+#[test]
+fn p3_submission_that_a_restored_gateway_repeats_keeps_its_position_in_the_earlier_run() {
+    let create_flight = |positions: [u64; 2]| {
+        let mut flight = create_service_flight();
+        flight.add_command(&create_release("first"), positions[0], 1600);
+        flight.add_command(&create_release("second"), positions[1], 1610);
+        flight.add_event(Process::GATEWAY, 1700, 0, Event::Started { pid: 2 });
+        flight.get_event(Process::CLIENT, 1599, 0).time_ns = get_time_ns(1701, 0);
+        flight.add_command(&create_release("third"), 3, 1750);
+        flight
+    };
+    create_flight([2, 4]).assert_clean();
+    create_flight([5, 4]).assert_violation(P3, "executed before");
 }
