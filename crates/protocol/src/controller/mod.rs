@@ -150,7 +150,9 @@ impl Controller {
 impl Machine for Controller {
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         match (sender.get_role(), message) {
-            (Role::Channel(channel), Message::Vote(vote)) if !context.is_sender_ahead() => {
+            (Role::Channel(channel), Message::Vote(vote))
+                if !context.is_sender_ahead() && !context.get_clock().is_floor_jump_unconfirmed() =>
+            {
                 self.advance_tallies(context);
                 if let Some(tally) = self.tallies.iter_mut().find(|tally| tally.frame == vote.record.frame) {
                     tally.add_vote(channel, vote);

@@ -49,6 +49,25 @@ fn p4_vote_counts_neither_from_a_clock_that_is_ahead_nor_from_before_a_jump() {
 }
 
 #[test]
+fn p4_nothing_is_delivered_after_a_jump_past_a_floor_until_a_round_confirms_the_time() {
+    for (has_round, delay_frames, is_delivered) in [(false, 0, false), (true, 2, true), (false, 10, true)] {
+        let (mut controller, mut process) = start_controller();
+        _ = process.endpoint.clock.jump_past(FRAME + 99, &mut process.outbox);
+        process.now_ns += delay_frames * FRAME_NS + FRAME_NS / 2;
+        let frame = process.create_context().get_frame();
+        if has_round {
+            correct_clock(&mut process.endpoint.clock, 0);
+        }
+        let vote = Message::Vote(create_vote(create_record(frame, Digest::GENESIS)));
+        for &channel in &Process::CHANNELS[..2] {
+            process.deliver_message(&mut controller, channel, vote.clone());
+        }
+        let deliveries = process.take_messages(Process::SURFACES);
+        assert_eq!(!deliveries.is_empty(), is_delivered, "round {has_round}, after {delay_frames} frames");
+    }
+}
+
+#[test]
 fn one_channel_can_neither_grow_a_tally_without_bound_nor_start_a_repair() {
     let mut tally = Tally::default();
     (0..50).for_each(|index| tally.add_vote(0, Vote { repair_round: 9, ..create_vote(create_result(index as f32)) }));
