@@ -11,3 +11,5 @@ best of 20 attempts, since a busy machine can only prolong that.
 **Test.** The defects `LateWrite` and `Timeout` in `examples/drivers/conformance/defects.rs`. Script: `conformance_misses_volatile_execution`.
 
 **Cost.** One more power cut in each test, and one more release.
+
+**Checked afterwards.** With the earlier conformance test put back, both tests of these defects fail: the surface's test passes `LateWrite` and `Timeout`.

@@ -19,3 +19,5 @@ Rejected: refusing the start, since a record must not ground a fleet; and copyin
 `record_on_a_volume_of_its_own_stays_there_when_the_fleet_changes`, which uses a link. Only `record_on_own_disk.py` covers a real mount point.
 
 **Cost.** None on the frame or command path.
+
+**Checked afterwards.** Each test fails without its part of the fix: the retry, the suspension of writes, and the inner archive. Only the scripts cover the way to `record_failing`.

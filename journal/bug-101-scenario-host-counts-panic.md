@@ -10,3 +10,5 @@ comparison of the two keys with `hosts` misses the default of the key that is le
 **Test.** Four cases of `an_invalid_scenario_names_the_cause`.
 
 **Cost.** None.
+
+**Checked afterwards.** Without the validation the test fails, at `gateway_hosts = 1`.
