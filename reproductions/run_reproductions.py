@@ -39,6 +39,7 @@ VARIANTS = {
     "old_setpoint_after_journal_loss": ["--refilled"],
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
     "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
+    "restore_on_new_disk_false_p3": ["--record-only"],
     "restored_uncommitted_refusal_hides_execution": ["--no-restore"],
     "retried_cut_expires_next_command": ["--setpoint"],
     "revoke_is_not_replicated": ["--unwritable"],
