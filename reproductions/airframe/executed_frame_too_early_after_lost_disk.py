@@ -2,7 +2,8 @@
 
 Steps, with six onboard machines, a separate airframe and external physics:
 1. Datagrams from the airframe to the other machines take 35 ms, so an effect waits about two frames for its replicas.
-2. Just after the physics get a release, the airframe's machine dies and loses its data, and its datagrams in flight are lost.
+2. Just after the physics get a release, the airframe's machine dies and loses its data, and its datagrams in flight
+   are lost.
 3. It restarts. The command is `executed`, once, but in the frame in which its effect was prepared.
 With --control it dies 0.5 s after the effect.
 

@@ -1,8 +1,8 @@
 """After a restore on the new disk of a one-machine fleet, `check` reports a false P3 violation.
 
-Steps: execute a release, and back up. Stop the machine, delete its data directory, restore the backup, fly for 4 s, stop,
-and run `gerrow check`. `--control` keeps `record/`. With `--record-only` there is no restore: the operator only moves
-`record/` away while the machine is stopped.
+Steps: execute a release, and back up. Stop the machine, delete its data directory, restore the backup, fly for 4 s,
+stop, and run `gerrow check`. `--control` keeps `record/`. With `--record-only` there is no restore: the operator
+only moves `record/` away while the machine is stopped.
 
 Promises: REC-1; CHANGELOG.md: "`check` reports no false violation after a replaced disk".
 

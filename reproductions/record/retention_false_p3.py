@@ -1,7 +1,7 @@
 """With no fault, `check` reports false P3 violations once `--max-record-mib` has deleted the oldest part of a record.
 
-Steps: fly three aircraft on three onboard hosts and a gateway host with `--max-record-mib 1`, and execute a setpoint every
-0.1 s. Once the size bound has deleted a segment, stop the fleet with SIGTERM, and run `gerrow check`.
+Steps: fly three aircraft on three onboard hosts and a gateway host with `--max-record-mib 1`, and execute a setpoint
+every 0.1 s. Once the size bound has deleted a segment, stop the fleet with SIGTERM, and run `gerrow check`.
 `--control` flies for CONTROL_DURATION_S with the default bound.
 
 Promises: REC-1, REC-2 (a gap from `size_bound` violates nothing).

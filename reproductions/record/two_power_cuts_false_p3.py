@@ -68,7 +68,9 @@ def test_check_after_power_cuts(binary: str) -> str | None:
             fleet.stop_hosts(*fleet.supervisors)
             for host in hosts:
                 subprocess.run(["umount", "--lazy", fleet.root / host])
-        violations = [line for line in result.stdout.splitlines() if line.startswith(("P1:", "P2:", "P3:", "P4:", "P5:"))]
+        violations = [
+            line for line in result.stdout.splitlines() if line.startswith(("P1:", "P2:", "P3:", "P4:", "P5:"))
+        ]
         return f"check exited with {result.returncode}: {violations[0]}" if violations else None
 
 
