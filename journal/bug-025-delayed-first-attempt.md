@@ -32,6 +32,7 @@ A fuel cut keeps the timeout. It now starts only once a controller has answered 
 
 The first must execute and the second must not. The device's mark names the missing record only by a digest that also covers its parent and its times. Waiting is right in the second, and is what every action but the fuel cut now does.
 A fuel cut must not wait in the first, so it repeats in the second. The same holds for any action behind a waivable gap: no answer can end that wait, and `is_new_id` is the documented way to command then.
+A stalled gap that an earlier boot has left [may be such a one](bug-310-one-gap-blocks-the-fleet.md).
 `issued_at_ms` tells the histories apart, unless it is within the permitted lead of the start. `gerrow uplink`, the console and the MAVLink adapter send it.
 
 **Tests.** `request_that_was_issued_before_the_first_epoch_may_have_been_forgotten`, `delayed_first_attempt_without_an_issue_time_gets_the_outcome_of_its_retry`, and the tests named `undated_…`. The undated case of

@@ -1,13 +1,12 @@
-"""Checks that an executed release's ID is not accepted for another aircraft while its own aircraft has a gap.
+"""An executed release's ID is accepted for another aircraft while its own aircraft has a gap.
 
 Steps: `gerrow up` with two aircraft. Release `job-1` executes on aircraft 0. Its cargo actuator and both controllers
 are paused, and the gateway restarts on an empty disk. `job-1` is submitted for aircraft 1. With --control nothing is
-paused. With --fuel-cut the ID is reused for a fuel cut, which waits for no other aircraft: an expected failure.
+paused.
 
 Promise: API-1, "another body or aircraft gets 409".
 
-The steps name the failure that the script detects. Its cause and its fix are in
-journal/bug-031-id-reused-during-gap.md.
+Cause: journal/bug-031-id-reused-during-gap.md.
 """
 
 import os
@@ -39,8 +38,7 @@ def test_reuse(binary: str) -> str | None:
         shutil.rmtree(fleet.root / host / "data" / "gateway-0")
         fleet.supervisors[host].send_signal(signal.SIGCONT)
         time.sleep(7)
-        action = "cut-fuel-valve" if "--fuel-cut" in sys.argv else "release-cargo"
-        status, reply = fleet.post_command(host, "job-1", action, aircraft=1)
+        status, reply = fleet.post_command(host, "job-1", "release-cargo", aircraft=1)
         require_setup(status in (200, 409, 503), f"the submission got {status} {reply}")
         return f"the reused ID got 200 and is {reply['state']!r}, expected 409 or 503" if status == 200 else None
 

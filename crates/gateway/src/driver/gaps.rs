@@ -32,7 +32,7 @@ pub fn describe_unproven_id(aircraft: u32, gap: Gap) -> ApiError {
     };
     ApiError::Unavailable(format!(
         "nothing was stored: the ID may have been used before, because on aircraft {aircraft} {gap}; {advice}, or send a \
-         new command under a generated ID with is_new_id"
+         new command under a generated ID with is_new_id and issued_at_ms"
     ))
 }
 
@@ -62,10 +62,8 @@ impl<N: UplinkNode> Driver<'_, N> {
         if submission.is_new_id || submission.is_id_scoped || submission.spec.action.get_actuator() == Process::FUEL {
             return None;
         }
-        let is_journal_stale = self.slots.iter().any(|slot| slot.node.borrow().has_found_lost_record());
         let mut others = self.gateway.get_aircraft_range().zip(&self.slots).filter(|&(other, _)| other != aircraft);
-        others
-            .find_map(|(other, slot)| Some((other, slot.node.borrow().find_gap_for_other_aircraft(is_journal_stale)?)))
+        others.find_map(|(other, slot)| Some((other, slot.node.borrow().find_gap_for_other_aircraft()?)))
     }
 
     /// Answers with the row `stored`, unless a commit that the journal has lost may have given it an outcome.

@@ -67,7 +67,7 @@ impl Uplink {
             open.record.spec.action == action
                 && open.record.get_sequence().is_none_or(|sequence| Some(sequence) > executed_sequence)
                 && !open.record.state.is_final()
-                && (!open.is_rejected() || open.get_sent().is_some())
+                && (!open.is_rejected() || open.needs_inquiry())
         };
         let open_commands = self.queue.range(..end_index).chain(self.unresolved.commands.values()).filter(may_execute);
         let displaced = action.get_setpoint_index().and_then(|index| self.setpoints.find_displaced(index));

@@ -32,13 +32,17 @@ impl Uplink {
         Some(Gap { actuator, cause, is_progressing })
     }
 
-    /// Returns whether the journal lacks a record of `actuator` that the controllers have not both denied. For a gap that
-    /// an earlier boot has left, one answer of each is enough, since it must not delay the others after each start.
+    /// Returns whether the journal lacks a record of `actuator` that the controllers have not both denied to this boot.
+    fn lacks_records(&self, actuator: Process) -> bool {
+        let missing = &self.chains[get_chain_index(actuator)].state.missing;
+        missing.last().is_some_and(|&mark| mark != UNREAD_LOG) && !self.recovery.has_exhausted_logs
+    }
+
+    /// As [`Self::lacks_records`]. A gap that this boot has not advanced may have been denied to an earlier one, so it
+    /// counts only until each controller has answered once, or the recovery has stalled.
     fn is_fetching(&self, actuator: Process) -> bool {
-        let chain = &self.chains[get_chain_index(actuator)];
-        chain.state.missing.last().is_some_and(|&mark| mark != UNREAD_LOG)
-            && !self.recovery.has_exhausted_logs
-            && (chain.has_merged || !self.recovery.have_both_answered())
+        let is_starting = !self.recovery.have_both_answered() && self.recovery.is_progressing(self.time.get_now_ns());
+        self.lacks_records(actuator) && (self.chains[get_chain_index(actuator)].has_merged || is_starting)
     }
 
     /// Returns whether a controller may still supply records behind `gap`. One that only a waiver or a dead device can end
@@ -54,7 +58,7 @@ impl Uplink {
     pub(super) fn find_hiding_gap(&self, submission: &Submission) -> Option<Gap> {
         let actuator = submission.spec.action.get_actuator();
         let delays_fuel_cut = |gap: &Gap| {
-            let is_fetching = gap.actuator != Process::SURFACES && self.is_fetching(gap.actuator);
+            let is_fetching = gap.actuator != Process::SURFACES && self.lacks_records(gap.actuator);
             match gap.cause {
                 GapCause::MarkUnread => is_fetching || !self.recovery.has_read_both_logs(),
                 GapCause::RecordMissing { .. } => is_fetching && self.chains[get_chain_index(gap.actuator)].has_merged,
@@ -62,21 +66,15 @@ impl Uplink {
                 GapCause::ControllersUnread => true,
             }
         };
-        let is_hiding =
-            |gap: &Gap| if actuator == Process::FUEL { delays_fuel_cut(gap) } else { self.may_be_filled(gap) };
+        let is_hiding = |gap: &Gap| delays_fuel_cut(gap) || actuator != Process::FUEL && self.may_be_filled(gap);
         self.find_gap(actuator).or_else(|| self.iter_gaps().filter(|_| !submission.is_id_scoped).find(is_hiding))
     }
 
-    /// Returns whether this boot has found a record that the journal lacked, which proves that a disk was stale or empty.
-    pub fn has_found_lost_record(&self) -> bool {
-        self.chains.iter().any(|chain| chain.has_merged)
-    }
-
-    /// Returns a gap that may hide an ID which is submitted for another aircraft. A chain that is only unread counts if
-    /// `is_journal_stale`. An aircraft that is not heard may be switched off for good, so its gaps don't.
-    pub fn find_gap_for_other_aircraft(&self, is_journal_stale: bool) -> Option<Gap> {
-        let is_hiding = |gap: &Gap| self.is_fetching(gap.actuator) || is_journal_stale && self.may_be_filled(gap);
-        self.iter_gaps().find(is_hiding).filter(|_| self.monitor.is_link_up(self.time.get_now_ns()))
+    /// Returns a gap that may hide an ID which is submitted for another aircraft. Only a fetch that advances counts, since
+    /// this aircraft's faults must not hold another's commands.
+    pub fn find_gap_for_other_aircraft(&self) -> Option<Gap> {
+        let has_merged = |gap: &Gap| self.chains[get_chain_index(gap.actuator)].has_merged;
+        self.iter_gaps().find(|gap| gap.is_progressing && has_merged(gap) && self.lacks_records(gap.actuator))
     }
 
     /// Returns the gap behind which a retry of the unsigned command `open` may have executed. Its `is_new_id` was true when

@@ -185,6 +185,14 @@ impl Uplink {
         record
     }
 
+    /// P2: a signed command's cancellation raises no mark until its device is reached, so a restored journal would resume
+    /// the command. This record reaches the controllers at once, and a gateway that lacks it resumes nothing.
+    pub(super) fn record_cancellation(&mut self, actuator: Process, outbox: &mut Outbox) {
+        let record = self.extend_chain(ChainContent::Merge(actuator), &[]);
+        self.chains[get_chain_index(actuator)].store_state(Some(record.clone()), None, outbox);
+        self.push_sealed_record(record, None);
+    }
+
     /// Makes the head descend from `marks`, which the journal lacks.
     fn merge_marks(&mut self, actuator: Process, marks: &[Mark], outbox: &mut Outbox) {
         // P3: a forgotten boot may have ended these commands, or let a later one overtake them.

@@ -268,3 +268,39 @@ fn p2_first_command_executes_after_four_restarts_that_the_gateway_saw_and_many_t
     aircraft.clear_filters();
     aircraft.wait_for_state("cargo", CommandState::Executed, 150);
 }
+
+#[test]
+fn p2_cancelled_command_is_not_resumed_from_a_backup() {
+    for has_actuator_restarted in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.run_frames(150);
+        aircraft.drop_packets(|packet| packet.receiver == Process::CARGO);
+        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 100_000);
+        aircraft.run_frames(2);
+        let backup = aircraft.back_up_journal();
+        assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap())));
+        aircraft.run_frames(20);
+        aircraft.kill_process(Process::GATEWAY);
+        // The channels forget the withdrawal, after its last version has expired.
+        aircraft.run_frames(100);
+        let restarted = Process::CHANNELS.into_iter().chain(has_actuator_restarted.then_some(Process::CARGO));
+        restarted.for_each(|process| aircraft.restart_process(process, Disk::Keep));
+        aircraft.clear_filters();
+        aircraft.restore_journal(backup);
+        aircraft.wait_until(300, |aircraft| aircraft.history.get_state("cargo").is_some_and(CommandState::is_final));
+        assert_eq!(aircraft.history.discrete_actuation_count, 0, "{has_actuator_restarted}");
+    }
+}
+
+#[test]
+fn closed_setpoint_that_no_controller_can_store_does_not_narrow_the_envelope() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::RecordsHeld(_)));
+    aircraft.drop_packets(
+        |packet| matches!(&packet.message, Message::Uplink { command, .. } if command.body.spec.id.as_str() == "climb"),
+    );
+    aircraft.submit_command("climb", CommandAction::SetAltitude, Some(9000.0), 500);
+    aircraft.wait_for_state("climb", CommandState::Unknown, 300);
+    aircraft.submit_command("slow", CommandAction::SetAirspeed, Some(110.0), 10_000);
+    aircraft.wait_for_state("slow", CommandState::Executed, 20);
+}

@@ -414,24 +414,28 @@ fn typed_fuel_cut_does_not_wait_for_missing_setpoints() {
 }
 
 #[test]
-fn gap_holds_other_aircraft_s_ids_while_the_aircraft_is_heard_and_a_controller_may_fill_it() {
-    let lost_mark = Some(create_command(6, ReleaseCargo).compute_mark());
-    // `expected` is for a journal that is not known to be stale, and for one that is.
-    for (cargo_mark, answering_count, is_heard, expected) in [
-        (None, 0, true, [false, true]),
-        (None, 0, false, [false, false]),
-        (None, 2, true, [false, false]),
-        (lost_mark, 1, true, [true, true]),
-        (lost_mark, 2, true, [false, false]),
-    ] {
-        let mut gateway = TestGateway::new(JournalSummary::default());
-        gateway.logs.retain(|process, _| Process::CONTROLLERS[..answering_count].contains(process));
-        gateway.marks.remove(&Process::CARGO);
-        gateway.marks.extend(cargo_mark.map(|mark| (Process::CARGO, Some(mark))));
-        gateway.heartbeats.retain(|_, _| is_heard);
-        gateway.run_frames(300);
-        let actual = [false, true].map(|is_stale| gateway.uplink.find_gap_for_other_aircraft(is_stale).is_some());
-        assert_eq!(actual, expected, "{cargo_mark:?}, {answering_count}, {is_heard}");
-        assert_eq!(gateway.uplink.has_found_lost_record(), cargo_mark.is_some());
-    }
+fn gap_holds_other_aircraft_s_ids_only_while_its_fetch_advances() {
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.marks.insert(Process::CARGO, Some(create_command(6, ReleaseCargo).compute_mark()));
+    gateway.logs.remove(&Process::CONTROLLERS[1]);
+    gateway.run_frames(VALIDITY_FRAMES + 20);
+    assert_eq!(gateway.uplink.find_gap_for_other_aircraft().map(|gap| gap.actuator), Some(Process::CARGO));
+    gateway.run_frames(200);
+    assert!(gateway.uplink.find_gap(Process::CARGO).is_some());
+    assert_eq!(gateway.uplink.find_gap_for_other_aircraft(), None);
+}
+
+#[test]
+fn old_gap_and_a_dead_controller_hold_neither_other_aircraft_nor_an_undated_generated_id() {
+    let mut journal = JournalSummary::default();
+    let chain = &mut journal.chains[get_chain_index(Process::CARGO)];
+    (chain.head, chain.state.missing) = (Some(PARENT), [create_command(6, ReleaseCargo).compute_mark()].into());
+    let mut gateway = TestGateway::new(journal);
+    gateway.logs.remove(&Process::CONTROLLERS[1]);
+    gateway.submit_command(Submission { is_new_id: true, ..gateway.create_submission("cargo", ReleaseCargo) });
+    let frame_count = gateway.wait_until(|gateway| {
+        assert_eq!(gateway.uplink.find_gap_for_other_aircraft(), None);
+        gateway.get_signed("cargo").is_some()
+    });
+    assert!(frame_count.is_some_and(|count| count < VALIDITY_FRAMES + 170), "{frame_count:?}");
 }
