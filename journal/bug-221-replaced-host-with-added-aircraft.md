@@ -41,6 +41,9 @@ It found three mistakes in my first version of the new rule:
   layout that doesn't survive now needs the same placement, and a move needs a majority of each journal.
 - A change could drop the last copy of a [removed aircraft's](bug-240-removed-aircraft-loses-its-hosts.md) data after another had been lost.
 
+A longer run found a fourth: a machine that returned with an outdated journal refused to start if that gateway had only newer aircraft by then
+(`machine_returns_with_the_journal_of_a_gateway_that_has_other_aircraft_now`). After that, 3,600 seeds passed.
+
 `aircraft_is_added_while_a_second_machine_is_replaced` and the script `replaced_host_with_added_aircraft_never_starts` have this bug's case.
 
 ## Cost

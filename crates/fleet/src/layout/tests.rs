@@ -352,6 +352,25 @@ fn renamed_hosts_that_keep_their_directories_need_no_move() {
 }
 
 #[test]
+fn machine_returns_with_the_journal_of_a_gateway_that_has_other_aircraft_now() {
+    let create_fleet = |aircraft_count, hosts: &[usize], gateway_host| {
+        let gateways = format!("[[gateway]]\nhost = 'h1'\n[[gateway]]\nhost = '{gateway_host}'");
+        parse_fleet(aircraft_count, hosts.iter().copied(), &gateways)
+    };
+    let fleets = [
+        create_fleet(2, &[0, 1, 2, 3, 4], "h0"),
+        create_fleet(4, &[5, 1, 2, 3, 4], "h2"),
+        create_fleet(4, &[0, 1, 2, 3, 4], "h2"),
+    ];
+    let directory = create_flown_directory(&fleets[0], 0);
+    let journal_path = Store::Gateway(1).get_path(directory.path());
+    fs::create_dir_all(&journal_path).and_then(|()| fs::write(journal_path.join("file"), "")).unwrap();
+    assert!(!create_history(&fleets.each_ref()).1);
+    start_first_host(&[&fleets[0]], &directory).unwrap();
+    start_first_host(&fleets.each_ref(), &directory).unwrap();
+}
+
+#[test]
 fn aircraft_is_added_while_a_second_machine_is_replaced() {
     let layouts = [(1, [0, 1, 2, 3, 4]), (1, [0, 1, 2, 13, 4]), (2, [0, 1, 2, 13, 14])];
     let fleets = layouts.map(|(aircraft_count, hosts)| parse_fleet(aircraft_count, hosts, ONE_GATEWAY));

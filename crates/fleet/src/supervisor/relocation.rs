@@ -123,9 +123,11 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
                 memory == Memory::Journal && was_used && memory.list_hosts(fleet, aircraft).contains(host_index);
             (was_used && !is_merged || is_leftover) && (has_survived || survives_change(manifest, memory, aircraft))
         };
+        // The gateway of a stale disk's journal may serve only newer aircraft by now.
+        let is_superseded = has_survived && (is_known(aircraft) || memory == Memory::Journal && !is_prepared);
         if hosts.contains(host_index) {
             continue;
-        } else if has_survived && is_known(aircraft) || manifest.as_ref().is_some_and(is_surplus) {
+        } else if is_superseded || manifest.as_ref().is_some_and(is_surplus) {
             surplus.push(store);
         } else {
             let hosts = if hosts.is_empty() { memory.list_hosts(fleet, aircraft) } else { hosts };
