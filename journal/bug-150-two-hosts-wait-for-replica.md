@@ -11,9 +11,9 @@ of such an aircraft. The invariant is unchanged: a reported effect is on two dis
 
 | Rule | Why |
 |---|---|
-| An outcome waits for the onboard replica or for any ground replica. | No outcome reaches a client unless a gateway's machine is reachable. |
-| Ground replicas are in no quorum. | No output, effect or proof may depend on the ground link. |
-| A start without proof waits up to 4 s for them. | The connection and the read take a ground round trip each, of up to 1.4 s. A later reply is merged, as any replica's is. |
+| An outcome waits for the onboard replica or for a majority of the ground replicas. | No outcome reaches a client unless a gateway's machine is reachable. |
+| Ground replicas are in no barrier and no proof. | No output or effect may depend on the ground link. |
+| A start without proof waits up to 4 s for them. | The connection and the read take a ground round trip each, of up to 1.4 s. On an empty disk it waits [without a limit](bug-262-late-ground-replica.md). |
 
 Restoring the effects from the gateway's journal would have needed a new operation in every user's driver.
 

@@ -32,6 +32,8 @@ VARIANTS = {
     "group_setpoint_blocks_fuel_cut": ["--flying"],
     "mavlink_crossing_drops_command": ["--accepted", "--recovered"],
     "long_round_trip_between_replicas": ["--600-ms"],
+    "later_overrun_blocks_fuel_cut": ["--abort"],
+    "law_later_failure_not_corrected": ["--airspeed"],
     "mavlink_fuel_cut_dropped_after_rearm": ["--fixed-port"],
     "mavlink_retransmission_undo": ["--failover", "--stream"],
     "mavlink_slow_link_releases_twice": ["--retransmission"],

@@ -1,4 +1,4 @@
-"""A power cut just after a fuel cut has reached the physics must not open the valve again.
+"""A power cut just after a fuel cut has reached the physics opens the valve again, with no command.
 
 Steps, with one onboard host on ext4 on a loop device, one gateway host, and external physics that stay up:
 1. The airframe's fsync takes 15 ms, which is within the promises' 20 ms.
@@ -10,7 +10,7 @@ With --control the power is cut 1 s later.
 Promises PHY-1 (the airframe keeps the valve across restarts) and DRV-1 (a device remembers its executions across a
 power cut). docs/airframe.md allows the command to stay `unknown`, and not that its effect is reversed.
 
-The cause and the fix are in journal/bug-293-power-cut-reverses-effect.md.
+The cause is in journal/bug-293-power-cut-reverses-effect.md.
 """
 
 import fcntl

@@ -18,10 +18,10 @@ use gerrow_runtime::files::{create_directory_durably, find_quarantine_path, inhe
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 
-use crate::discrete::{DeviceMemoryV1, DeviceMemoryV2, DiscreteMemory, EarlierDiscreteMemory, EffectIntent};
+use crate::discrete::{DeviceMemoryV1, DeviceMemoryV2, DiscreteMemory, EarlierDiscreteMemory};
 use crate::model::Model;
 
-pub(crate) const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 5;
 const FILE_NAME: &str = "checkpoint";
 pub(crate) const SLOT_BYTES: usize = 4096;
 /// Only earlier releases wrote the fourth page.
@@ -54,8 +54,6 @@ pub(crate) struct Checkpoint {
     pub is_tentative: bool,
     /// The Unix time minus the host's monotonic time, which holds until the host reboots.
     pub wall_clock_offset_us: Option<i64>,
-    /// From before an effect on external physics starts until it is confirmed.
-    pub intent: Option<EffectIntent>,
 }
 
 /// Orders the checkpoints of one airframe. Those of earlier releases have the default.
@@ -292,8 +290,7 @@ fn decode_earlier_checkpoint(version: u8, bytes: &[u8]) -> anyhow::Result<Checkp
         return Ok(Checkpoint { surface, stopped_actuators, ..checkpoint });
     }
     ensure!(version == 4, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
-    // It lacks the last field.
-    Ok(postcard::from_bytes(&[bytes, &[0]].concat())?)
+    Ok(postcard::from_bytes(bytes)?)
 }
 
 fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Devices>) -> Checkpoint {
@@ -311,7 +308,6 @@ fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Device
         is_session_provisional: false,
         is_tentative: false,
         wall_clock_offset_us: None,
-        intent: None,
     }
 }
 
@@ -386,11 +382,9 @@ impl CheckpointWriter {
 #[cfg(test)]
 mod tests {
     use gerrow_law::create_reference_law;
-    use gerrow_record::{Process, Sequence};
 
     use super::*;
     use crate::link::tests::create_largest_memory;
-    use crate::signals::Discretes;
 
     const OWNER: CheckpointOwner = CheckpointOwner { fleet_id: Some(u128::MAX), aircraft: u32::MAX };
 
@@ -409,11 +403,6 @@ mod tests {
             stopped_actuators: ProcessSet::ACTUATORS,
             version: Version { generation: u64::MAX, number: u64::MAX, boot: u64::MAX },
             wall_clock_offset_us: Some(i64::MIN),
-            intent: Some(EffectIntent {
-                actuator: Process::CARGO,
-                sequence: Sequence(u64::MAX),
-                effects: Discretes { effect_count: u64::MAX, release_count: u64::MAX, is_fuel_cut: true },
-            }),
             ..create_checkpoint(u64::MAX)
         };
         let file = CheckpointFile::new(directory.path(), OWNER);

@@ -106,15 +106,6 @@ pub(crate) struct DiscreteMemory {
     devices: BTreeMap<Process, DeviceMemory>,
 }
 
-/// An effect that is about to start. External physics may have it although no disk has its execution.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct EffectIntent {
-    pub actuator: Process,
-    pub sequence: Sequence,
-    /// With that effect.
-    pub effects: Discretes,
-}
-
 /// A [`DiscreteMemory`] as an earlier version of the checkpoint holds it.
 #[derive(Deserialize)]
 pub(crate) struct EarlierDiscreteMemory<Device>(
@@ -184,7 +175,7 @@ impl DiscreteDevices {
     }
 
     pub fn has_unconfirmed_effect(&self) -> bool {
-        self.memory.has_unconfirmed_effect()
+        self.memory.effects_before.is_some()
     }
 
     /// Returns the reply, and an event if an effect starts. `now_ns` is on the clock of the request's deadline.
@@ -271,19 +262,6 @@ impl DiscreteMemory {
                 device.evicted_through = sequence;
             }
         }
-    }
-
-    /// Takes the physics' word on an earlier boot's `intent`. Its status is `Unknown` either way.
-    pub fn resolve_intent(&mut self, EffectIntent { actuator, sequence, effects }: EffectIntent, has_failed: bool) {
-        self.effects.effect_count = effects.effect_count;
-        if !has_failed {
-            self.effects = effects;
-            // A late replica that has the execution must not add it again.
-            let device = self.get_or_create_device(actuator);
-            device.executed_through = device.executed_through.max(sequence);
-            device.evicted_through = device.evicted_through.max(sequence);
-        }
-        self.revision += 1;
     }
 
     /// Removes the unconfirmed execution, whose effect the physics may have counted, and returns its sequence number.
@@ -387,10 +365,6 @@ impl DiscreteMemory {
     /// Returns this memory in a world that has moved on to `effects`. An unconfirmed execution counts as confirmed.
     pub fn replace_effects(self, effects: Discretes) -> Self {
         Self { effects, effects_before: None, ..self }
-    }
-
-    pub fn has_unconfirmed_effect(&self) -> bool {
-        self.effects_before.is_some()
     }
 
     pub fn get_confirmed_effects(&self) -> Discretes {

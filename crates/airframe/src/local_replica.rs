@@ -12,11 +12,13 @@ use gerrow_runtime::SharedMemory;
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
 
-use crate::checkpoint::{Checkpoint, FORMAT_VERSION};
+use crate::checkpoint::Checkpoint;
 use crate::link::CheckpointMailbox;
 use crate::mailbox::Mailbox;
 use crate::real_time::UNSAVED_STEP_COUNT;
 
+/// The version of the checkpoint file in which the encoding of [`Checkpoint`] last changed.
+const FORMAT_VERSION: u8 = 4;
 const FILE_BYTES: usize = 8 * CheckpointMailbox::WORD_COUNT;
 
 pub(crate) struct LocalReplica {

@@ -16,7 +16,7 @@ use crate::link::LaneOutput;
 use crate::replication::{ReplicaReply, ReplicaRequest};
 use crate::signals::Quantities;
 
-const WIRE_VERSION: u8 = 4;
+const WIRE_VERSION: u8 = 3;
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 4096;
 /// With the header and the hash, this fits an Ethernet frame. A larger item is sent in fragments.
 const MAX_PACKED_BYTES: usize = 1380;

@@ -63,6 +63,11 @@ impl Recovery {
             return None;
         }
         let proven = self.find_proven();
+        // P2: this flight's reported effects may have been only on the lost disk and on the ground.
+        let has_lost_disk = proven.is_none() && self.local.stored.is_none() && self.find_newest().is_some();
+        if has_lost_disk && !self.quorums.is_ground_read_quorum(has_replied) {
+            return None;
+        }
         let ground_hosts = &self.quorums.ground_hosts;
         let has_onboard_reply = self.replies.keys().any(|host_index| !ground_hosts.contains(host_index));
         let timeout_ns = match proven {
@@ -117,13 +122,9 @@ impl Recovery {
         if proof.is_none() {
             checkpoint.drop_tentative_setpoint();
         }
-        // A replica that was cut off may keep an intent that was given up, and whose `effect_count` another effect has taken.
-        let own_intent = self.local.stored.as_ref().and_then(|stored| stored.intent);
-        let is_unresolved = proof.is_none() && !checkpoint.devices.has_unconfirmed_effect();
-        checkpoint.intent.take_if(|intent| !is_unresolved || Some(*intent) != own_intent);
         for copy in self.iter_copies() {
             if checkpoint.lacks_effects(copy) {
-                (checkpoint.unsent_step, checkpoint.intent) = (None, None);
+                checkpoint.unsent_step = None;
                 checkpoint.devices.forget_effect();
                 checkpoint.devices.merge_effects(&copy.devices);
             }

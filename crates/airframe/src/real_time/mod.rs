@@ -13,7 +13,7 @@ use gerrow_law::surface::{Surface, SurfaceReport};
 use gerrow_record::{Event, FRAME_NS, Frame, Process, ProcessSet};
 
 use crate::checkpoint::{Checkpoint, Version};
-use crate::discrete::{DiscreteDevices, DiscreteMemory, EffectIntent};
+use crate::discrete::{DiscreteDevices, DiscreteMemory};
 use crate::external::{
     ExternalPhysics, MAX_STEP, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines,
 };
@@ -86,16 +86,6 @@ struct PreparedEffect {
     memory_before: DiscreteMemory,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum IntentState {
-    /// Its request waits for the disk.
-    Waiting,
-    /// It holds while the effect is unconfirmed.
-    Started,
-    /// It is an earlier boot's. Requests carry it with a past deadline, so the physics fails it unless it has it already.
-    Inherited,
-}
-
 /// What the physics has said about the effect that is in progress.
 #[derive(Clone, Copy)]
 enum EffectState {
@@ -130,7 +120,6 @@ pub(crate) struct RealTimeAirframe {
     devices: DiscreteDevices,
     prepared_effect: Option<PreparedEffect>,
     effect: Option<EffectState>,
-    intent: Option<(EffectIntent, IntentState)>,
     /// Of the effect that is in progress.
     effect_deadline_ns: i64,
     /// As in [`Checkpoint`]. After a restart, it stays until the physics has shown whether it got that request.
@@ -177,7 +166,6 @@ impl Checkpoint {
             is_session_provisional: false,
             is_tentative: false,
             wall_clock_offset_us: None,
-            intent: None,
         }
     }
 }
@@ -190,12 +178,11 @@ impl RealTimeAirframe {
         mut external: Option<ExternalPhysics>,
         running_ns: i64,
     ) -> Self {
-        let Checkpoint { session, step, is_final, model, devices, unsent_step, is_session_provisional, intent, .. } =
+        let Checkpoint { session, step, is_final, model, devices, unsent_step, is_session_provisional, .. } =
             checkpoint;
         // An earlier release adopted any step of a reply, and only a new session takes the server back.
         let (session, step) = if step > MAX_STEP { (session.wrapping_add(1), 0) } else { (session, step) };
         let unsent_step = unsent_step.filter(|_| external.is_some());
-        let intent = intent.filter(|_| external.is_some()).map(|intent| (intent, IntentState::Inherited));
         external.iter_mut().for_each(|physics| physics.start_timeout(running_ns));
         let mut airframe = Self {
             session,
@@ -217,7 +204,6 @@ impl RealTimeAirframe {
             outcome_replies: None,
             prepared_effect: None,
             effect: None,
-            intent,
             effect_deadline_ns: INHERITED_DEADLINE_NS,
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
@@ -244,7 +230,6 @@ impl RealTimeAirframe {
     }
 
     pub fn store_final(&mut self, stopped_actuators: ProcessSet, actions: &mut Vec<AirframeAction>) {
-        self.intent.take_if(|(_, state)| *state != IntentState::Inherited);
         self.withdraw_prepared_effect();
         self.revert_setpoint();
         let checkpoint = Box::new(Checkpoint { stopped_actuators, ..*self.create_checkpoint(true) });
@@ -267,9 +252,6 @@ impl RealTimeAirframe {
             is_session_provisional: self.is_session_provisional,
             is_tentative: self.surface_before.is_some(),
             wall_clock_offset_us: None,
-            intent: (self.intent)
-                .filter(|&(_, state)| state != IntentState::Started || self.devices.has_unconfirmed_effect())
-                .map(|(intent, _)| intent),
         })
     }
 
@@ -316,38 +298,6 @@ impl RealTimeAirframe {
         self.surface.observe_wall_clock(unix_time_us);
     }
 
-    /// Returns whether `request` would start an effect on external physics, and if so stores that intent with a sync. The
-    /// physics keeps an effect through a power cut of this host, which would otherwise take it back.
-    pub fn store_intent(
-        &mut self,
-        (actuator, request): (Process, &DiscreteRequest),
-        time: DeviceTime,
-        actions: &mut Vec<AirframeAction>,
-    ) -> bool {
-        if self.external.is_none() || !matches!(request.operation, DiscreteOperation::Execute(_)) {
-            return false;
-        }
-        let mut devices = self.devices.clone();
-        let (_, event) = devices.handle_request(actuator, request, time.host_ns, self.is_physics_ready(time));
-        if event.is_some() {
-            let intent = EffectIntent { actuator, sequence: request.sequence, effects: devices.memory.effects };
-            self.intent = Some((intent, IntentState::Waiting));
-            let checkpoint = self.create_checkpoint(false);
-            actions.push(AirframeAction::Store { checkpoint, is_synced: true, replication: Replication::Background });
-        }
-        event.is_some()
-    }
-
-    fn get_inherited_intent(&self) -> Option<EffectIntent> {
-        self.intent.filter(|&(_, state)| state == IntentState::Inherited).map(|(intent, _)| intent)
-    }
-
-    fn is_physics_ready(&self, time: DeviceTime) -> bool {
-        let is_ready =
-            |physics: &ExternalPhysics| physics.is_ready(self.step, time.running_ns) && !self.is_output_expired(time);
-        self.external.as_ref().is_none_or(is_ready) && self.get_inherited_intent().is_none()
-    }
-
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
@@ -355,10 +305,9 @@ impl RealTimeAirframe {
         actions: &mut Vec<AirframeAction>,
     ) {
         let memory_before = self.devices.memory.clone();
-        if let Some((_, state @ IntentState::Waiting)) = &mut self.intent {
-            *state = IntentState::Started;
-        }
-        let (reply, event) = self.devices.handle_request(actuator, request, time.host_ns, self.is_physics_ready(time));
+        let is_physics_ready = (self.external.as_ref())
+            .is_none_or(|physics| physics.is_ready(self.step, time.running_ns) && !self.is_output_expired(time));
+        let (reply, event) = self.devices.handle_request(actuator, request, time.host_ns, is_physics_ready);
         let revision = self.devices.memory.revision;
         match (event, &request.operation) {
             (Some(event), DiscreteOperation::Execute(actuation)) => {
@@ -467,7 +416,7 @@ impl RealTimeAirframe {
         let (lacks_effects, lacks_session) = (own.lacks_effects(replica), own.must_yield_session(replica));
         if !lacks_effects && !lacks_session {
             return true;
-        } else if self.devices.has_unconfirmed_effect() || self.get_inherited_intent().is_some() {
+        } else if self.devices.has_unconfirmed_effect() {
             return false;
         }
         self.devices.memory.merge_effects(&replica.devices);
@@ -515,12 +464,6 @@ impl RealTimeAirframe {
         }
         if physics.accept_reply(reply, self.step, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
-            // At step 0 the server has applied no request.
-            if let Some(intent) = self.get_inherited_intent().filter(|_| reply.step > 0) {
-                self.intent = None;
-                self.devices.memory.resolve_intent(intent, reply.failed_effect == Some(intent.effects.effect_count));
-                self.store_checkpoint(Replication::Synced, actions);
-            }
             if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
                 let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
                 self.effect = Some(EffectState::Answered { has_failed });
@@ -683,12 +626,11 @@ impl RealTimeAirframe {
         let (controls, memory) = (self.get_controls(), &self.devices.memory);
         let (step, effects) = match self.probe_step {
             Some(probe_step) => (probe_step, memory.get_confirmed_effects()),
-            None => (self.step, self.get_inherited_intent().map_or(memory.effects, |intent| intent.effects)),
+            None => (self.step, memory.effects),
         };
         let deadlines = RequestDeadlines {
             controls_ns: self.is_surface_driven().then_some(self.output_expiry_ns),
-            effect_ns: (effects != memory.get_confirmed_effects() || self.get_inherited_intent().is_some())
-                .then_some(self.effect_deadline_ns),
+            effect_ns: (effects != memory.get_confirmed_effects()).then_some(self.effect_deadline_ns),
         };
         actions.push(match &mut self.external {
             Some(physics) => AirframeAction::RequestPhysics(physics.create_request(

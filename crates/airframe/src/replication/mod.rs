@@ -1,12 +1,10 @@
 //! An airframe with the replicas of its checkpoint, as a state machine without I/O.
 //!
-//! These rules keep its answers right when its host loses everything (journal/bug-001-release-repeats-after-stale-replica.md):
+//! Two rules keep its answers right when its host loses everything (journal/bug-001-release-repeats-after-stale-replica.md):
 //!
 //! - A *barrier*: nothing shows an effect or a new setpoint, and no answer follows a start, until a write quorum has received
 //!   its checkpoint. That takes a round trip and no disk. The physics waits for at most [`STALL_TIMEOUT_NS`].
-//! - An effect on external physics first waits until this host has synced its *intent*, for at most [`INTENT_TIMEOUT_NS`]. No
-//!   output waits for that (journal/bug-293-power-cut-reverses-effect.md).
-//! - An effect's outcome is reported only once this host has synced it, and a write quorum or a ground replica.
+//! - An effect's outcome is reported only once this host has synced it, and a write quorum or most ground replicas.
 
 mod quorum;
 mod replica;
@@ -30,8 +28,6 @@ use crate::signals::Controls;
 
 /// As long as the surface holds an output. The effect or the setpoint is then taken back.
 const STALL_TIMEOUT_NS: i64 = SAFE_STATE_MISSED_FRAMES as i64 * FRAME_NS;
-/// The promises assume that a sync takes under 20 ms. A slower disk must not block a fuel cut.
-const INTENT_TIMEOUT_NS: i64 = 30_000_000;
 /// Over 2.5 s of three lanes' messages, with their repetitions.
 const MAX_LANE_MESSAGE_COUNT: usize = 2048;
 
@@ -51,15 +47,6 @@ enum State {
     Running(RealTimeAirframe),
 }
 
-/// An actuation that waits for the sync of its intent.
-struct DeferredRequest {
-    actuator: Process,
-    request: DiscreteRequest,
-    /// Of the checkpoint with the intent.
-    number: u64,
-    deadline_ns: i64,
-}
-
 pub(crate) struct ReplicatedAirframe {
     setup: AirframeSetup,
     state: State,
@@ -75,7 +62,6 @@ pub(crate) struct ReplicatedAirframe {
     /// What has come from the lanes since the last tick, or since the barrier.
     lane_messages: VecDeque<(usize, LaneMessage)>,
     is_at_barrier: bool,
-    deferred: Option<DeferredRequest>,
     /// The host's time at the last tick of the current stall, and how long that has lasted while this process ran.
     stall: Option<(i64, i64)>,
     new_actions: Vec<AirframeAction>,
@@ -100,7 +86,6 @@ impl ReplicatedAirframe {
             wall_clock_offset_us: None,
             lane_messages: VecDeque::new(),
             is_at_barrier: false,
-            deferred: None,
             stall: None,
             new_actions: Vec::new(),
         }
@@ -176,38 +161,19 @@ impl ReplicatedAirframe {
         if !self.is_stalled() {
             self.call_airframe(time, actions, |airframe, actions| airframe.poll_timers(time, actions));
         }
-        self.resume_request(time, actions);
         self.send_requests(time, actions);
     }
 
-    /// An airframe at a barrier, or with a deferred request, drops the request, which its actuator repeats.
+    /// An airframe at a barrier drops the request, which its actuator repeats.
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
         time: DeviceTime,
         actions: &mut Vec<AirframeAction>,
     ) {
-        if self.is_at_barrier || self.deferred.is_some() {
-            return;
-        }
-        let mut has_intent = false;
-        self.call_airframe(time, actions, |airframe, actions| {
-            has_intent = airframe.store_intent((actuator, request), time, actions);
-            if !has_intent {
-                airframe.handle_request((actuator, request), time, actions);
-            }
-        });
-        let (number, deadline_ns) = (self.version.number, time.host_ns + INTENT_TIMEOUT_NS);
-        self.deferred = has_intent.then(|| DeferredRequest { actuator, request: request.clone(), number, deadline_ns });
-    }
-
-    fn resume_request(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
-        let is_due = |deferred: &mut DeferredRequest| {
-            !self.is_at_barrier && (self.synced_number >= deferred.number || time.host_ns >= deferred.deadline_ns)
-        };
-        if let Some(DeferredRequest { actuator, request, .. }) = self.deferred.take_if(is_due) {
+        if !self.is_at_barrier {
             self.call_airframe(time, actions, |airframe, actions| {
-                airframe.handle_request((actuator, &request), time, actions)
+                airframe.handle_request((actuator, request), time, actions)
             });
         }
     }
@@ -219,7 +185,6 @@ impl ReplicatedAirframe {
     pub fn handle_synced(&mut self, checkpoint: &Checkpoint, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         self.synced_number = checkpoint.version.number;
         self.call_airframe(time, actions, |airframe, actions| airframe.handle_synced(checkpoint, actions));
-        self.resume_request(time, actions);
     }
 
     pub fn handle_replica_reply(

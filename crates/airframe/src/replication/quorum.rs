@@ -22,7 +22,16 @@ impl Quorums {
 
     /// Returns whether an outcome that these hosts and the airframe's own have synced may be reported.
     pub fn is_durable(&self, has_host: impl Fn(usize) -> bool) -> bool {
-        self.ground_hosts.iter().any(|&host| has_host(host)) || self.is_write_quorum(has_host)
+        2 * self.count_ground_hosts(&has_host) > self.ground_hosts.len() || self.is_write_quorum(has_host)
+    }
+
+    /// Intersects every majority of the ground replicas.
+    pub fn is_ground_read_quorum(&self, has_host: impl Fn(usize) -> bool) -> bool {
+        2 * self.count_ground_hosts(has_host) >= self.ground_hosts.len()
+    }
+
+    fn count_ground_hosts(&self, has_host: impl Fn(usize) -> bool) -> usize {
+        self.ground_hosts.iter().filter(|&&host| has_host(host)).count()
     }
 
     /// Two of a group of three hosts, or one of a smaller group.
