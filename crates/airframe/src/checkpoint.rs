@@ -18,10 +18,12 @@ use gerrow_runtime::files::{create_directory_durably, find_quarantine_path, inhe
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 
-use crate::discrete::{DeviceMemoryV1, DeviceMemoryV2, DiscreteMemory, EarlierDiscreteMemory};
+use crate::discrete::{AdoptedEffects, DeviceMemoryV1, DeviceMemoryV2, DiscreteMemory, EarlierDiscreteMemory};
 use crate::model::Model;
 
 const FORMAT_VERSION: u8 = 5;
+/// The encoded defaults of `stale_step` and `adopted_effects`, for a page that ends before them.
+const DEFAULT_SUFFIX: [u8; 3] = [0; 3];
 const FILE_NAME: &str = "checkpoint";
 pub(crate) const SLOT_BYTES: usize = 4096;
 /// Only earlier releases wrote the fourth page.
@@ -54,6 +56,10 @@ pub(crate) struct Checkpoint {
     pub is_tentative: bool,
     /// The Unix time minus the host's monotonic time, which holds until the host reboots.
     pub wall_clock_offset_us: Option<i64>,
+    /// From a start without proof until external physics replies: the step after which that may have effects that
+    /// `devices` lacks.
+    pub stale_step: Option<u64>,
+    pub adopted_effects: AdoptedEffects,
 }
 
 /// Orders the checkpoints of one airframe. Those of earlier releases have the default.
@@ -274,7 +280,7 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Page>> {
     if version != FORMAT_VERSION {
         return Ok(Some(Page { owner: None, checkpoint: decode_earlier_checkpoint(version, bytes)? }));
     }
-    let (owner, checkpoint) = postcard::from_bytes(bytes)?;
+    let (owner, checkpoint) = postcard::from_bytes(&[bytes, &DEFAULT_SUFFIX].concat())?;
     Ok(Some(Page { owner: Some(owner), checkpoint }))
 }
 
@@ -290,7 +296,7 @@ fn decode_earlier_checkpoint(version: u8, bytes: &[u8]) -> anyhow::Result<Checkp
         return Ok(Checkpoint { surface, stopped_actuators, ..checkpoint });
     }
     ensure!(version == 4, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
-    Ok(postcard::from_bytes(bytes)?)
+    Ok(postcard::from_bytes(&[bytes, &DEFAULT_SUFFIX].concat())?)
 }
 
 fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Devices>) -> Checkpoint {
@@ -308,6 +314,8 @@ fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Device
         is_session_provisional: false,
         is_tentative: false,
         wall_clock_offset_us: None,
+        stale_step: None,
+        adopted_effects: AdoptedEffects::default(),
     }
 }
 
@@ -403,6 +411,8 @@ mod tests {
             stopped_actuators: ProcessSet::ACTUATORS,
             version: Version { generation: u64::MAX, number: u64::MAX, boot: u64::MAX },
             wall_clock_offset_us: Some(i64::MIN),
+            stale_step: Some(u64::MAX),
+            adopted_effects: AdoptedEffects { release_count: u64::MAX, valve_effect_count: u64::MAX },
             ..create_checkpoint(u64::MAX)
         };
         let file = CheckpointFile::new(directory.path(), OWNER);

@@ -106,6 +106,14 @@ pub(crate) struct DiscreteMemory {
     devices: BTreeMap<Process, DeviceMemory>,
 }
 
+/// The part of a [`DiscreteMemory`]'s effects that came from external physics, and so has no executions.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AdoptedEffects {
+    pub release_count: u64,
+    /// The physics' `effect_count` when the valve's state was last adopted, or 0.
+    pub valve_effect_count: u64,
+}
+
 /// A [`DiscreteMemory`] as an earlier version of the checkpoint holds it.
 #[derive(Deserialize)]
 pub(crate) struct EarlierDiscreteMemory<Device>(
@@ -286,20 +294,30 @@ impl DiscreteMemory {
     }
 
     /// Adds the confirmed effects of `other`. This copy must have no unconfirmed one.
-    pub fn merge_effects(&mut self, other: &Self) {
-        let count_releases = |own: &Self, other: &Self| {
+    pub fn merge_effects(&mut self, adopted: &mut AdoptedEffects, other: &Self, other_adopted: AdoptedEffects) {
+        // Returns the total, and how many of them stay without an execution. P2: a missing release may be an adopted one.
+        let count_releases = |own: &Self, adopted_count: u64, other: &Self| {
             let is_release = |execution: &&Execution| execution.result == ExecutionResult::Succeeded(Process::CARGO);
-            own.get_confirmed_effects().release_count + own.iter_missing(other).filter(is_release).count() as u64
+            let missing_count = own.iter_missing(other).filter(is_release).count() as u64;
+            let total_count = own.get_confirmed_effects().release_count + missing_count.saturating_sub(adopted_count);
+            (total_count, adopted_count.saturating_sub(missing_count))
         };
         let find_last_valve_sequence = |memory: &Self| {
             let is_valve = |execution: &&Execution| matches!(execution.result, ExecutionResult::Succeeded(actuator) if actuator != Process::CARGO);
             memory.iter_confirmed().filter(is_valve).map(|execution| execution.sequence).max()
         };
-        let is_valve_older = find_last_valve_sequence(self) < find_last_valve_sequence(other);
+        let is_valve_older = find_last_valve_sequence(self) < find_last_valve_sequence(other)
+            && adopted.valve_effect_count < other.get_confirmed_effects().effect_count;
+        // Either copy may have evicted some of the releases that the other lacks.
+        let (release_count, adopted_count) = count_releases(self, adopted.release_count, other).max(count_releases(
+            other,
+            other_adopted.release_count,
+            self,
+        ));
+        adopted.release_count = adopted_count;
         self.effects = Discretes {
             effect_count: self.effects.effect_count.max(other.effects.effect_count),
-            // Either copy may have evicted some of the releases that the other lacks.
-            release_count: count_releases(self, other).max(count_releases(other, self)),
+            release_count,
             is_fuel_cut: if is_valve_older { other.get_confirmed_effects() } else { self.effects }.is_fuel_cut,
         };
         let missing: Vec<_> = self.iter_missing(other).copied().collect();
@@ -315,6 +333,31 @@ impl DiscreteMemory {
             self.evict_execution();
         }
         self.revision += 1;
+    }
+
+    /// Adds the effects of `applied`, the physics' levels, that started after this copy was stored. Returns whether there
+    /// are any. Their commands stay `Unknown`.
+    pub fn adopt_effects(&mut self, adopted: &mut AdoptedEffects, applied: Discretes) -> bool {
+        if applied.effect_count > self.effects.effect_count {
+            self.forget_effect();
+        }
+        // A forgotten effect is in `effect_count`, and not in the levels.
+        let last_started = self.devices.values().map(|device| device.executed_through).max().unwrap_or_default();
+        let last_listed = self.executions.iter().map(|execution| execution.sequence).max().unwrap_or_default();
+        let known_count = self.effects.effect_count.saturating_sub((last_started > last_listed).into());
+        let lost_count = applied.effect_count.saturating_sub(known_count);
+        if lost_count == 0 || self.effects_before.is_some() {
+            return false;
+        }
+        let release_count = applied.release_count.saturating_sub(self.effects.release_count);
+        self.effects.effect_count = applied.effect_count;
+        self.effects.release_count += release_count;
+        adopted.release_count += release_count;
+        if lost_count > release_count {
+            (self.effects.is_fuel_cut, adopted.valve_effect_count) = (applied.is_fuel_cut, applied.effect_count);
+        }
+        self.revision += 1;
+        true
     }
 
     fn iter_confirmed(&self) -> impl Iterator<Item = &Execution> {

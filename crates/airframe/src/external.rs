@@ -58,6 +58,8 @@ pub(crate) struct PhysicsReply {
     pub quantities: Quantities,
     /// The `effect_count` of the latest effect that did not occur.
     pub failed_effect: Option<u64>,
+    /// The levels that the model has applied.
+    pub applied_effects: Option<Discretes>,
     clock_s: Option<f64>,
 }
 
@@ -66,6 +68,10 @@ impl PhysicsReply {
         let reply: Self = serde_json::from_slice(datagram)?;
         ensure!(reply.version == INTERFACE_VERSION, "version is {}; expected {INTERFACE_VERSION}", reply.version);
         ensure!(reply.step <= MAX_STEP, "step is {}; expected at most {MAX_STEP}", reply.step);
+        if let Some(Discretes { effect_count, release_count, .. }) = reply.applied_effects {
+            let count = effect_count.max(release_count);
+            ensure!(count <= MAX_STEP, "a count in applied_effects is {count}; expected at most {MAX_STEP}");
+        }
         for (range, &value) in Quantities::RANGES.iter().zip(reply.quantities.to_values().iter()) {
             ensure!(range.contains_value(value), "{} is {value}; expected {} to {}", range.name, range.min, range.max);
         }
@@ -110,6 +116,11 @@ impl ExternalPhysics {
     /// Called if the server may have had other requests with this airframe's steps.
     pub fn forget_step(&mut self) {
         (self.last_request, self.min_step, self.answered_step) = (None, None, None);
+    }
+
+    /// Returns false from [`Self::forget_step`] until a reply has given the server's step.
+    pub fn is_step_known(&self) -> bool {
+        self.min_step.is_some()
     }
 
     pub fn start_timeout(&mut self, now_ns: i64) {

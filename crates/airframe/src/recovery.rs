@@ -126,16 +126,18 @@ impl Recovery {
             if checkpoint.lacks_effects(copy) {
                 checkpoint.unsent_step = None;
                 checkpoint.devices.forget_effect();
-                checkpoint.devices.merge_effects(&copy.devices);
+                checkpoint.devices.merge_effects(&mut checkpoint.adopted_effects, &copy.devices, copy.adopted_effects);
             }
             if checkpoint.must_yield_session(copy) {
                 (checkpoint.session, checkpoint.step, checkpoint.model) = (copy.session, copy.step, copy.model);
+                checkpoint.stale_step = copy.stale_step;
             }
             checkpoint.version.generation = checkpoint.version.generation.max(copy.version.generation);
         }
         checkpoint.is_session_provisional &= self.replies.len() < self.quorums.list_hosts().len();
         checkpoint.wall_clock_offset_us.take_if(|_| proof != Some(Proof::Local));
         if proof.is_none() {
+            checkpoint.stale_step.get_or_insert(checkpoint.step);
             checkpoint.devices.forget_boots();
             for (last, witness) in newest.into_iter().cycle().zip(self.iter_copies()) {
                 last.restore_ended_boots(witness, &mut checkpoint.devices);

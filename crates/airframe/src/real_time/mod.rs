@@ -13,7 +13,7 @@ use gerrow_law::surface::{Surface, SurfaceReport};
 use gerrow_record::{Event, FRAME_NS, Frame, Process, ProcessSet};
 
 use crate::checkpoint::{Checkpoint, Version};
-use crate::discrete::{DiscreteDevices, DiscreteMemory};
+use crate::discrete::{AdoptedEffects, DiscreteDevices, DiscreteMemory};
 use crate::external::{
     ExternalPhysics, MAX_STEP, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines,
 };
@@ -128,6 +128,9 @@ pub(crate) struct RealTimeAirframe {
     probe_step: Option<u64>,
     /// Whether the server that answered that request has run since before the effect, so that its failure is proof.
     has_physics_survived: bool,
+    /// As in [`Checkpoint`]. Requests have this step, so physics with a later effect only replies.
+    stale_step: Option<u64>,
+    adopted_effects: AdoptedEffects,
     /// Whether it has started from a replica or a disk, whose step can be of any age.
     pub may_trail_physics: bool,
     /// The last revision of the devices' memory that is on this host's disk.
@@ -166,6 +169,8 @@ impl Checkpoint {
             is_session_provisional: false,
             is_tentative: false,
             wall_clock_offset_us: None,
+            stale_step: None,
+            adopted_effects: AdoptedEffects::default(),
         }
     }
 }
@@ -183,6 +188,8 @@ impl RealTimeAirframe {
         // An earlier release adopted any step of a reply, and only a new session takes the server back.
         let (session, step) = if step > MAX_STEP { (session.wrapping_add(1), 0) } else { (session, step) };
         let unsent_step = unsent_step.filter(|_| external.is_some());
+        let stale_step = checkpoint.stale_step.filter(|_| external.is_some());
+        external.iter_mut().filter(|_| stale_step.is_some()).for_each(ExternalPhysics::forget_step);
         external.iter_mut().for_each(|physics| physics.start_timeout(running_ns));
         let mut airframe = Self {
             session,
@@ -208,6 +215,8 @@ impl RealTimeAirframe {
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
             has_physics_survived: false,
+            stale_step,
+            adopted_effects: checkpoint.adopted_effects,
             may_trail_physics: false,
             frame: None,
             new_output_frame: None,
@@ -252,6 +261,8 @@ impl RealTimeAirframe {
             is_session_provisional: self.is_session_provisional,
             is_tentative: self.surface_before.is_some(),
             wall_clock_offset_us: None,
+            stale_step: self.stale_step,
+            adopted_effects: self.adopted_effects,
         })
     }
 
@@ -419,10 +430,11 @@ impl RealTimeAirframe {
         } else if self.devices.has_unconfirmed_effect() {
             return false;
         }
-        self.devices.memory.merge_effects(&replica.devices);
+        self.devices.memory.merge_effects(&mut self.adopted_effects, &replica.devices, replica.adopted_effects);
         if lacks_session {
             (self.session, self.step, self.model) = (replica.session, replica.step, replica.model);
             self.external.iter_mut().for_each(ExternalPhysics::forget_step);
+            self.stale_step = self.stale_step.and(replica.stale_step.or(Some(replica.step)));
         }
         actions.push(AirframeAction::WarnOfStaleStart);
         self.store_checkpoint(Replication::Synced, actions);
@@ -461,6 +473,13 @@ impl RealTimeAirframe {
         // A prepared effect has named its step.
         if self.prepared_effect.is_none() {
             self.step = physics.find_next_step(reply, self.step).unwrap_or(self.step);
+        }
+        if self.stale_step.take_if(|_| physics.is_step_known()).is_some()
+            && let Some(applied) = reply.applied_effects
+            && self.devices.memory.adopt_effects(&mut self.adopted_effects, applied)
+        {
+            self.effect = None;
+            return self.store_checkpoint(Replication::Synced, actions);
         }
         if physics.accept_reply(reply, self.step, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
@@ -626,7 +645,7 @@ impl RealTimeAirframe {
         let (controls, memory) = (self.get_controls(), &self.devices.memory);
         let (step, effects) = match self.probe_step {
             Some(probe_step) => (probe_step, memory.get_confirmed_effects()),
-            None => (self.step, memory.effects),
+            None => (self.stale_step.unwrap_or(self.step), memory.effects),
         };
         let deadlines = RequestDeadlines {
             controls_ns: self.is_surface_driven().then_some(self.output_expiry_ns),

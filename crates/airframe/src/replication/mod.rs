@@ -122,11 +122,6 @@ impl ReplicatedAirframe {
             let start_time_us =
                 unix_time_us.max(checkpoint.wall_clock_offset_us.map_or(0, |offset| (host_us + offset) as u64));
             let surface = Surface::start(self.setup.lane_count, checkpoint.surface.clone(), freshness, start_time_us);
-            self.setup
-                .external
-                .iter_mut()
-                .filter(|_| freshness != Freshness::Current)
-                .for_each(ExternalPhysics::forget_step);
             let (surface, external) = ((surface, self.setup.safe_controls), self.setup.external.take());
             // Only a checkpoint from this host's memory has that offset.
             let may_trail_physics = checkpoint.wall_clock_offset_us.is_none();

@@ -225,11 +225,20 @@ fn p2_acknowledged_effects_survive_a_power_cut_of_every_host_and_the_loss_of_any
     }
 }
 
-/// The power is cut in each step of an effect, and a replica that may have synced it returns late. An expected failure: see
-/// journal/bug-293-power-cut-reverses-effect.md.
+/// An expected failure: see journal/bug-293-power-cut-reverses-effect.md.
 #[test]
 #[should_panic = "the levels have changed"]
 fn p2_power_cut_of_every_host_neither_reverses_an_effect_at_the_physics_nor_starts_or_repeats_one() {
+    check_power_cuts(false);
+}
+
+#[test]
+fn p2_power_cut_of_every_host_changes_no_level_of_physics_that_reports_its_effects() {
+    check_power_cuts(true);
+}
+
+/// The power is cut in each step of an effect, and a replica that may have synced it returns late.
+fn check_power_cuts(has_applied_effects: bool) {
     for (placement, action) in [ONE_HOST, SEPARATE_HOST, TWO_HOSTS_ONE_LANE]
         .into_iter()
         .flat_map(|placement| [(placement, ReleaseCargo), (placement, CutFuelValve)])
@@ -237,7 +246,7 @@ fn p2_power_cut_of_every_host_neither_reverses_an_effect_at_the_physics_nor_star
         let mut levels = std::collections::BTreeSet::new();
         for step_count in 0..40 {
             let mut flight = start_flight(step_count, placement);
-            flight.has_setpoints = false;
+            (flight.has_setpoints, flight.world.has_applied_effects) = (false, has_applied_effects);
             flight.execute_command(ReleaseCargo);
             flight.submit_command(action);
             (0..step_count).for_each(|_| flight.advance_step());
@@ -261,6 +270,37 @@ fn p2_power_cut_of_every_host_neither_reverses_an_effect_at_the_physics_nor_star
         }
         assert_eq!(levels.len(), 2, "expected power cuts before and after the effect");
     }
+}
+
+#[test]
+fn p2_unsynced_effect_survives_a_second_restart_before_or_after_the_first_reply_of_the_physics() {
+    for (restart, physics_loss) in
+        [Restart::Process, Restart::KeptDisk].into_iter().flat_map(|restart| [(restart, 0.0), (restart, 1.0)])
+    {
+        let mut flight = start_flight(0, ONE_HOST);
+        flight.world.has_applied_effects = true;
+        flight.submit_command(CutFuelValve);
+        flight.advance_until(|flight| flight.world.physics.is_fuel_cut);
+        flight.lose_actuation();
+        for (restart, physics_loss) in [(Restart::KeptDisk, physics_loss), (restart, 0.0)] {
+            flight.world.stop_host(AIRFRAME_HOST, restart);
+            flight.world.physics_loss = physics_loss;
+            flight.world.start_hosts();
+            flight.advance_time(3000);
+        }
+        assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+        assert!(flight.world.physics.is_fuel_cut, "{restart:?}, physics_loss = {physics_loss}");
+    }
+}
+
+#[test]
+fn p2_levels_of_physics_that_reports_its_effects_change_only_by_an_effect_under_any_faults() {
+    run_seeds(96, |seed| {
+        let placements = [&BARRIER_PLACEMENTS[..], &[TWO_HOSTS_ONE_LANE, ONE_HOST]].concat();
+        let mut flight = start_flight(seed, placements[seed as usize % placements.len()]);
+        flight.world.has_applied_effects = true;
+        run_any_faults(flight);
+    });
 }
 
 #[test]

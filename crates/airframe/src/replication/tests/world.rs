@@ -10,7 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value, json};
 
 use super::super::*;
-use crate::signals::Quantities;
+use crate::signals::{Discretes, Quantities};
 
 pub const STEP_NS: i64 = 2_000_000;
 pub const AIRFRAME_HOST: usize = 0;
@@ -69,6 +69,8 @@ pub struct World {
     pub loss: f64,
     pub physics_loss: f64,
     pub has_external_physics: bool,
+    /// Whether the physics' replies have the optional key `applied_effects`.
+    pub has_applied_effects: bool,
     pub physics: Physics,
     physics_replies: VecDeque<Value>,
     last_started: Sequence,
@@ -111,6 +113,7 @@ impl World {
             loss: 0.0,
             physics_loss: 0.0,
             has_external_physics: true,
+            has_applied_effects: false,
             physics: Physics::default(),
             physics_replies: VecDeque::new(),
             last_started: Sequence(0),
@@ -267,6 +270,14 @@ impl World {
         }
         if get_number("step") > physics.step && !is_late("deadline_s") {
             let is_unconfirmed = request.get("effect_deadline_s").is_some();
+            if self.has_applied_effects && physics.step > 0 && !is_unconfirmed {
+                let levels = (get_number("release_count"), request["is_fuel_cut"] == true);
+                assert_eq!(
+                    levels,
+                    (physics.release_count, physics.is_fuel_cut),
+                    "the levels changed without an effect"
+                );
+            }
             (physics.step, physics.is_safe) = (get_number("step"), request.get("deadline_s").is_none());
             physics.throttles.insert(request["controls"]["throttle"].as_f64().unwrap() as u64);
             if std::mem::replace(&mut physics.effect_count, get_number("effect_count")) != physics.effect_count {
@@ -280,9 +291,13 @@ impl World {
                     (get_number("release_count"), request["is_fuel_cut"] == true);
             }
         }
+        let Physics { effect_count, release_count, is_fuel_cut, .. } = *physics;
+        let applied_effects =
+            self.has_applied_effects.then_some(Discretes { effect_count, release_count, is_fuel_cut });
         self.physics_replies.push_back(json!({
             "version": 1, "session": physics.session, "step": physics.step, "clock_s": clock_s,
             "failed_effect": physics.failed_effect, "quantities": Quantities::default(),
+            "applied_effects": applied_effects,
         }));
     }
 }
