@@ -190,7 +190,12 @@ class Bridge:
         self.log_row({"aircraft": request.aircraft, "step": aircraft.step, **request.controls, **quantities})
         reply = {"version": INTERFACE_VERSION, "session": aircraft.session, "step": aircraft.step}
         outcome = {"quantities": quantities, "failed_effect": aircraft.failed_effect, "clock_s": read_clock_s()}
-        return json.dumps(reply | outcome).encode()
+        applied_effects = {
+            "effect_count": aircraft.effect_count,
+            "release_count": aircraft.release_count,
+            "is_fuel_cut": aircraft.is_fuel_cut,
+        }
+        return json.dumps(reply | outcome | {"applied_effects": applied_effects}).encode()
 
     def log_row(self, row: dict[str, float]) -> None:
         if self.log_writer:

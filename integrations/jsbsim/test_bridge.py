@@ -49,6 +49,14 @@ def test_repeated_and_reordered_requests_change_nothing(bridge):
     assert request_quantities(bridge, session=2) == initial
 
 
+def test_p2_reply_to_an_old_step_has_the_applied_effects(bridge):
+    expected = {"effect_count": 2, "release_count": 1, "is_fuel_cut": True}
+    send_request(bridge, step=9, **expected)
+    assert send_request(bridge, step=5)["applied_effects"] == expected
+    late_release = expected | {"effect_count": 3, "release_count": 2, "effect_deadline_s": 0}
+    assert send_request(bridge, step=10, **late_release)["applied_effects"] == expected | {"effect_count": 3}
+
+
 def test_p4_late_request_changes_nothing(bridge):
     initial = send_request(bridge)
     assert request_quantities(bridge, step=9, deadline_s=initial["clock_s"]) == initial["quantities"]

@@ -5,7 +5,7 @@ Steps, with one onboard host on ext4 on a loop device, one gateway host, and ext
 2. cut-fuel-valve is submitted. When the physics have applied it, the onboard host loses power: its file system is shut
    down without a flush, its processes are killed, and /dev/shm is erased.
 3. The host starts again on that disk.
-With --control the power is cut 1 s later.
+With --control the power is cut 1 s later. With --applied-effects the physics' replies have that optional key.
 
 Promises PHY-1 (the airframe keeps the valve across restarts) and DRV-1 (a device remembers its executions across a
 power cut). docs/airframe.md allows the command to stay `unknown`, and not that its effect is reversed.
@@ -34,7 +34,14 @@ EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 def test_valve_stays_cut(binary: str) -> str | None:
     enter_private_namespaces()
     require_program("mkfs.ext4")
-    with RoutedFleet(binary, onboard_count=1, gateway_count=1, lane_count=1, has_airframe_host=False) as fleet:
+    with RoutedFleet(
+        binary,
+        onboard_count=1,
+        gateway_count=1,
+        lane_count=1,
+        has_airframe_host=False,
+        has_applied_effects="--applied-effects" in sys.argv,
+    ) as fleet:
         host, gateway = fleet.onboard_hosts[0], fleet.gateway_hosts[0]
         directory, image = fleet.root / host, fleet.root / "disk.img"
         run_shell(f"mkdir {directory}; mkfs.ext4 -q {image} 64M >/dev/null; mount -o loop {image} {directory}")

@@ -41,7 +41,7 @@ def run_shell(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True)
 
 
-def serve_physics(log_path: Path) -> None:
+def serve_physics(log_path: Path, has_applied_effects: bool = False) -> None:
     """External physics with `clock_s` and both deadlines (docs/airframe.md).
 
     Appends to `log_path` each effect, and each change to or from centered surfaces, which is the law's safe output.
@@ -80,6 +80,8 @@ def serve_physics(log_path: Path) -> None:
             )
             if model["failed_effect"] is not None:
                 reply["failed_effect"] = model["failed_effect"]
+            if has_applied_effects:
+                reply["applied_effects"] = model["state"]
             with contextlib.suppress(OSError):
                 server.sendto(json.dumps(reply).encode(), peer)
 
@@ -110,6 +112,7 @@ class RoutedFleet:
         lane_count: int = 3,
         has_airframe_host: bool = True,
         root: Path | None = None,
+        has_applied_effects: bool = False,
     ) -> None:
         require_private_namespaces()
         require_program("nft")
@@ -132,7 +135,7 @@ class RoutedFleet:
             self.configure_network()
             self.configure_hosts()
         self.helpers: list[Any] = []
-        self.start_helper(serve_physics, self.root / "physics.jsonl")
+        self.start_helper(serve_physics, self.root / "physics.jsonl", has_applied_effects)
 
     def __enter__(self) -> RoutedFleet:
         return self

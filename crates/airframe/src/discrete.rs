@@ -336,8 +336,8 @@ impl DiscreteMemory {
     }
 
     /// Adds the effects of `applied`, the physics' levels, that started after this copy was stored. Returns whether there
-    /// are any. Their commands stay `Unknown`.
-    pub fn adopt_effects(&mut self, adopted: &mut AdoptedEffects, applied: Discretes) -> bool {
+    /// are any. Their commands stay `Unknown`. `has_last_failed` says that the physics has failed its latest effect.
+    pub fn adopt_effects(&mut self, adopted: &mut AdoptedEffects, applied: Discretes, has_last_failed: bool) -> bool {
         if applied.effect_count > self.effects.effect_count {
             self.forget_effect();
         }
@@ -345,7 +345,7 @@ impl DiscreteMemory {
         let last_started = self.devices.values().map(|device| device.executed_through).max().unwrap_or_default();
         let last_listed = self.executions.iter().map(|execution| execution.sequence).max().unwrap_or_default();
         let known_count = self.effects.effect_count.saturating_sub((last_started > last_listed).into());
-        let lost_count = applied.effect_count.saturating_sub(known_count);
+        let lost_count = applied.effect_count.saturating_sub(known_count + u64::from(has_last_failed));
         if lost_count == 0 || self.effects_before.is_some() {
             return false;
         }

@@ -474,9 +474,10 @@ impl RealTimeAirframe {
         if self.prepared_effect.is_none() {
             self.step = physics.find_next_step(reply, self.step).unwrap_or(self.step);
         }
-        if self.stale_step.take_if(|_| physics.is_step_known()).is_some()
+        if self.stale_step.take_if(|_| physics.is_step_known()).is_some_and(|stale_step| reply.step > stale_step)
             && let Some(applied) = reply.applied_effects
-            && self.devices.memory.adopt_effects(&mut self.adopted_effects, applied)
+            && let has_last_failed = reply.failed_effect == Some(applied.effect_count)
+            && self.devices.memory.adopt_effects(&mut self.adopted_effects, applied, has_last_failed)
         {
             self.effect = None;
             return self.store_checkpoint(Replication::Synced, actions);

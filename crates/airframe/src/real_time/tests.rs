@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use super::*;
 use crate::link::LaneOutput;
 use crate::link::tests::create_output;
+use crate::signals::Discretes;
 
 const FIRST_STEP: u64 = 100;
 
@@ -189,6 +190,34 @@ fn p2_host_s_own_memory_denies_nothing_once_the_physics_is_ahead_of_it() {
         let mut airframe = RealTimeAirframe { may_trail_physics, ..resume_airframe(checkpoint.clone()) };
         answer_step(&mut airframe, physics_step);
         assert_eq!(get_status(&mut airframe), expected);
+    }
+}
+
+#[test]
+fn p2_valve_is_adopted_only_from_physics_that_has_applied_a_later_effect_on_it() {
+    let effects = Discretes { effect_count: 1, release_count: 0, is_fuel_cut: true };
+    // A restarted server's valve is open until it has applied the levels of a request.
+    for (step, effect_count, release_count, failed_effect, is_fuel_cut) in [
+        (FIRST_STEP + 1, 2, 0, None, false),
+        (FIRST_STEP + 1, 2, 0, Some(2), true),
+        (FIRST_STEP + 1, 2, 1, None, true),
+        (FIRST_STEP + 1, 1, 0, None, true),
+        (0, 2, 0, None, true),
+    ] {
+        let devices = DiscreteMemory::default().replace_effects(effects);
+        let mut airframe = resume_airframe(Checkpoint {
+            devices,
+            is_final: false,
+            stale_step: Some(FIRST_STEP),
+            ..create_checkpoint()
+        });
+        let reply = json!({
+            "version": 1, "session": 0, "step": step, "failed_effect": failed_effect, "quantities": Quantities::default(),
+            "applied_effects": Discretes { effect_count, release_count, is_fuel_cut: false },
+        });
+        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut Vec::new());
+        let adopted = airframe.devices.memory.effects;
+        assert_eq!((adopted.release_count, adopted.is_fuel_cut), (release_count, is_fuel_cut));
     }
 }
 

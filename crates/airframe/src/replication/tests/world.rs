@@ -40,6 +40,7 @@ pub struct Host {
 #[derive(Default)]
 pub struct Physics {
     pub session: u64,
+    session_count: u32,
     pub step: u64,
     effect_count: u64,
     failed_effect: Option<u64>,
@@ -267,10 +268,11 @@ impl World {
         if physics.session != get_number("session") {
             (physics.session, physics.step, physics.effect_count) = (get_number("session"), 0, 0);
             physics.failed_effect = None;
+            physics.session_count += 1;
         }
         if get_number("step") > physics.step && !is_late("deadline_s") {
             let is_unconfirmed = request.get("effect_deadline_s").is_some();
-            if self.has_applied_effects && physics.step > 0 && !is_unconfirmed {
+            if self.has_applied_effects && physics.session_count == 1 && physics.step > 0 && !is_unconfirmed {
                 let levels = (get_number("release_count"), request["is_fuel_cut"] == true);
                 assert_eq!(
                     levels,
