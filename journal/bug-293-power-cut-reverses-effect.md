@@ -1,6 +1,6 @@
 # Bug 293: a power cut just after an effect reverses it at the physics
 
-**Found by** a model that tested the core under load, and then with a delayed fsync. This bug stays **open**: its fix caused [bug 312](bug-312-intent-executes-late.md), and was undone.
+**Found by** a model that tested the core under load, and then with a delayed fsync. It is **fixed for physics that reports `applied_effects`**, as the JSBSim bridge does, and open for any other. The first fix caused [bug 312](bug-312-intent-executes-late.md), and was undone.
 
 **How it shows.** External physics has cut the fuel when the airframe's host, and its replicas', lose power. After the restart the valve opens again with no command. The command stays `unknown`, and was never acknowledged.
 
@@ -15,10 +15,21 @@ and any other failed it. The script and the test passed. A tester then found thr
 | A second restart still opened the valve (bug 313). | A start with proof dropped an inherited intent. |
 | So did a power cut after fuel cuts on 24 aircraft. | The 30 ms included the wait behind other aircraft's syncs. |
 
-**Why the present interface has no fix.** A synced intent is the same on the disk whether the power failed just before the request or just after it. A server without `effect_count` gives the same replies in both runs, since
+**Why there is no fix without the key.** A synced intent is the same on the disk whether the power failed just before the request or just after it. A server without `effect_count` gives the same replies in both runs, since
 ordinary frames advance its step too. The next request must carry levels: the old ones reverse the effect in one run, and the new ones start it late in the other. The airframe can't tell which kind of server it has.
 
-**What is left to try.** A reply could report the server's `release_count` and `is_fuel_cut`, and a start without proof could ask with an old step and adopt them. That needs no sync, but a change in each server. A late replica that has the
-same execution must then not add it again.
+**Fix.** Only the server knows whether it got the request, so its reply now says so. A start without proof repeats its stored step, which a server with a later effect only answers, and adopts the effects that it lacks.
+Nothing is sent that the server doesn't already have, so nothing starts late. The command stays `unknown`, since the reply doesn't name it.
+
+| Rule | Otherwise |
+|---|---|
+| The stored step stays in the checkpoint until the server replies. | A second restart sends a higher step with the old levels. |
+| A late replica's releases count against the adopted ones. | One release is added twice. The total can now be too low instead, but only after a stale start on physics that has restarted too. |
+| The valve is adopted only if a lost effect was neither a release nor failed. | A restarted server's initial valve replaces an acknowledged fuel cut. |
+
+**Tests.** `p2_power_cut_of_every_host_changes_no_level…`, `p2_unsynced_effect_survives_a_second_restart…`, `p2_valve_is_adopted_only…` and the seeded `p2_levels_of_physics_that_reports_its_effects…`. The last one
+checks a server's first session only: across sessions, which begin on empty disks, the levels jumped in 14 of 3,000 seeds. Script: `power_cut_undoes_unconfirmed_effect --applied-effects`.
+
+**Cost.** Up to 31 bytes in the checkpoint. After a start without proof, the physics advances one reply later.
 
 **Expected failures.** `power_cut_undoes_unconfirmed_effect`, and `p2_power_cut_of_every_host_neither_reverses_an_effect_at_the_physics_nor_starts_or_repeats_one`.
