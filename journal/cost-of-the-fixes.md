@@ -15,6 +15,13 @@ alternating. No run violated a promise, and each executed 234 of 234 commands.
 The first run of 829db40 waited 180 core-seconds for its host, and the checker put 27 of its misses down to stalls. It put none of the 11 of ba10c17 down
 to one, and they were not traced. Against the two undisturbed runs, the median command takes about 1.3 ms longer; the other figures overlap.
 
+A later series, by the same method and with the same verdicts:
+
+| Commit | Missed of 600,000 frames | Frame p50, ms | Uplink p50, ms | Uplink p99, ms | CPU per aircraft-frame, µs |
+|---|---|---|---|---|---|
+| 829db40 | 0; 0; 39 | 0.41; 0.36; 0.39 | 16.5; 14.5; 17.3 | 38; 32; 44 | 464; 427; 524 |
+| 92e76f5 | 0; 0; 0 | 0.40; 0.40; 0.39 | 17.4; 18.1; 17.8 | 32; 40; 38 | 462; 502; 501 |
+
 ## Six hosts
 
 The same scenario with 48 aircraft and 283 commands, on six hosts that have five cores each of that machine and share its disk and its loopback interface:
