@@ -6,7 +6,7 @@
 mod file;
 mod queries;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
 
 pub use file::decode_stored_entry;
@@ -20,8 +20,10 @@ use crate::context::Context;
 use crate::message::{ChainEntry, LogEntry, Message, RecordRequest, SignedCommand, get_chain_index};
 use crate::node::Outbox;
 
-/// How many of each chain's newest settled records stay in memory. It exceeds the commands that can be in flight.
+/// How many of each chain's newest settled records stay in memory.
 const MAX_CACHED_RECORDS: usize = 512;
+/// How many of each chain's latest receipts are among them. It exceeds the commands that can be in flight.
+const MAX_PINNED_RECEIPTS: usize = 128;
 /// A surface whose disk fails gives no setpoint an outcome, so those have a bound too.
 const MAX_OPEN_SETPOINTS: usize = 12_288;
 const PARENT_REQUEST_INTERVAL_NS: i64 = 200 * MILLISECOND_NS;
@@ -46,6 +48,9 @@ pub struct CommandLog {
     pub head_sequences: [Sequence; 4],
     /// For each chain, the entries with an outcome, and the merges. Those from before the chains are never evicted.
     settled_marks: [BTreeSet<Mark>; 4],
+    /// For each chain, the receipts that arrived last. They are not evicted, since a binding may still follow, and a
+    /// command that has waited in the gateway's queue can be older than any number of refusals.
+    pinned_marks: [VecDeque<Mark>; 4],
     open_setpoint_marks: BTreeSet<Mark>,
     /// For each chain, the sequence number above which the memory has all that the disk has.
     evicted_through: [Sequence; 4],
@@ -124,6 +129,10 @@ impl CommandLog {
             self.missing_outcomes.marks.remove(&mark);
             self.open_setpoint_marks.remove(&mark);
             self.settled_marks[index].extend(is_chained.then_some(mark));
+            if entry.get_signed().is_some() {
+                self.pinned_marks[index].truncate(MAX_PINNED_RECEIPTS - 1);
+                self.pinned_marks[index].push_front(mark);
+            }
         }
         true
     }
@@ -134,8 +143,9 @@ impl CommandLog {
         let open = (get_chain_index(Process::SURFACES), &mut self.open_setpoint_marks, MAX_OPEN_SETPOINTS);
         for (index, marks, max_count) in settled.chain([open]) {
             while marks.len() > max_count
-                && let Some(evicted) = marks.pop_first()
+                && let Some(&evicted) = marks.iter().find(|mark| !self.pinned_marks[index].contains(mark))
             {
+                marks.remove(&evicted);
                 self.entries.remove(&evicted);
                 self.missing_outcomes.marks.remove(&evicted);
                 self.evicted_through[index] = evicted.sequence.max(self.evicted_through[index]);

@@ -108,3 +108,15 @@ fn log_is_incomplete_until_it_has_the_outcomes_of_commands_from_before_the_chain
     );
     assert!(!log.lacks_parents() && !CommandLog::load_entries(&file).lacks_parents());
 }
+
+#[test]
+fn receipt_stays_in_memory_although_all_other_settled_records_are_newer() {
+    let chain = create_chain(ReleaseCargo, [1].into_iter().chain(3..2 * MAX_CACHED_RECORDS as u64));
+    let ancestry = crate::message::Ancestry::Parent(chain[0].to_record().compute_mark());
+    let command = Command { ancestry, ..create_command(2, ReleaseCargo) };
+    let receipt = ChainEntry::Signed(create_entry(command.clone(), Some(create_execution(FRAME))));
+    let (earlier, later) = chain.split_at(MAX_CACHED_RECORDS + 100);
+    let mut log = CommandLog::default();
+    append_entries(&mut log, &mut Vec::new(), earlier.iter().chain([&receipt]).chain(later));
+    assert!(log.find_verdict(&sign_command(command)).is_some());
+}
