@@ -52,6 +52,7 @@ VARIANTS = {
     "single_host_waits_after_disk_loss": ["--declared-lost"],
     "stale_replica_loses_setpoint": ["--snapshot"],
     "superseded_setpoint_after_failover": ["--cancelled"],
+    "third_host_drops_ground_replica": ["--lost-disk"],
     "undated_first_attempt_with_paused_controllers": ["--fuel"],
     "token_check_livelock": ["--stalled-disk"],
     "upgrade_forgets_evicted_release": ["--empty-disk"],

@@ -1,15 +1,15 @@
-"""With two hosts and one of them down, a release and a fuel cut must be reported as executed.
+"""With two hosts and one of them down, a release and a fuel cut take effect, and are never reported as executed.
 
 Steps, on two onboard hosts with one lane (the default there), one gateway host and external physics:
 1. The second host is killed. It runs only `channel:1` and `controller:1`, so the aircraft flies on.
 2. release-cargo and cut-fuel-valve are submitted. Both reach the physics at once.
-3. Their states are read 8 s later. They were `sent` or `unknown` for as long as that host was down.
+3. Their states are read 8 s later: `sent` or `unknown`, for as long as that host is down.
 With --control only `channel:1` and `controller:1` are lost, by SIGSTOP, and the host's device process stays.
 
 Promises: B2 and docs/fault-model.md, "Liveness needs two healthy channels, one controller, one sensor and a majority of
 the lanes". 829db40 reports both as `executed` within 20 ms.
 
-The cause and the fix are in journal/bug-150-two-hosts-wait-for-replica.md.
+The cause is in journal/bug-150-two-hosts-wait-for-replica.md.
 """
 
 import contextlib

@@ -59,32 +59,6 @@ fn aircraft_fly_on_while_each_onboard_host_is_paused_and_killed() {
     assert!(!entry_frames.iter().any(|frame| frames.contains(frame)), "{entry_frames:?} in {frames:?}");
 }
 
-/// P2: the outcome's second copy is on the gateway's host, which starts again with it.
-#[test]
-fn effect_is_reported_with_one_of_two_onboard_hosts_down() {
-    let (directory, hosts) = (tempdir().unwrap(), list_hosts(6, 8).split_off(5));
-    let [first, second, ground] = &hosts[..] else { unreachable!() };
-    let gateway = format!("gateway_hosts = ['{ground}']\n[[gateway]]\nhost = '{ground}'\nport = 0");
-    write_fleet(directory.path(), &format!("version = 2\naircraft = 1\nhosts = ['{first}', '{second}']\n{gateway}"));
-    let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
-    let kill_host = |service: Service| {
-        let pids = service.list_children();
-        drop(service);
-        pids.into_iter().for_each(wait_for_exit);
-    };
-    let [first_service, second_service, ground_service] = [first, second, ground].map(start_host);
-    ground_service.wait_until_healthy(None);
-    kill_host(second_service);
-    assert_eq!(["first", "second"].map(|id| ground_service.release_cargo(id)), ["executed"; 2]);
-
-    kill_host(first_service);
-    ground_service.stop_process();
-    std::fs::remove_dir_all(directory.path().join(first)).unwrap();
-    let [_first_service, _second_service, ground_service] = [first, second, ground].map(start_host);
-    ground_service.wait_until_healthy(None);
-    assert_eq!(ground_service.release_cargo("third"), "executed");
-}
-
 /// P4, P5.
 #[test]
 fn outage_of_the_only_onboard_host_is_counted_and_stored() {

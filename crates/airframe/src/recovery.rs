@@ -13,9 +13,7 @@ use crate::replication::Quorums;
 
 /// Without proof a command in flight stays `unknown`, so a slow host gets this long once the aircraft could fly.
 const UNPROVEN_TIMEOUT_NS: i64 = 1_500_000_000;
-/// The same for a ground replica, whose connection and read take a ground round trip each.
-const GROUND_TIMEOUT_NS: i64 = 4_000_000_000;
-/// The same, if neither this host's disk nor any onboard replica has been read.
+/// The same, if neither this host's disk nor any replica has been read.
 const BLANK_TIMEOUT_NS: i64 = 10_000_000_000;
 
 /// What the airframe's own host has kept.
@@ -63,17 +61,9 @@ impl Recovery {
             return None;
         }
         let proven = self.find_proven();
-        // P2: this flight's reported effects may have been only on the lost disk and on the ground.
-        let has_lost_disk = proven.is_none() && self.local.stored.is_none() && self.find_newest().is_some();
-        if has_lost_disk && !self.quorums.is_ground_read_quorum(has_replied) {
-            return None;
-        }
-        let ground_hosts = &self.quorums.ground_hosts;
-        let has_onboard_reply = self.replies.keys().any(|host_index| !ground_hosts.contains(host_index));
         let timeout_ns = match proven {
             Some(_) => 0,
-            None if self.local.stored.is_none() && !has_onboard_reply => BLANK_TIMEOUT_NS,
-            None if !ground_hosts.iter().copied().all(has_replied) => GROUND_TIMEOUT_NS,
+            None if self.local.stored.is_none() && self.replies.is_empty() => BLANK_TIMEOUT_NS,
             None => UNPROVEN_TIMEOUT_NS,
         };
         let majority_ns = self.majority_ns.unwrap_or(running_ns);
@@ -194,8 +184,7 @@ mod tests {
     }
 
     fn create_recovery(local: LocalCopies) -> Recovery {
-        let groups = [vec![Some(1), Some(2), Some(3)], vec![None]];
-        Recovery::new(Quorums { groups, ground_hosts: Vec::new() }, local, create_checkpoint(0))
+        Recovery::new(Quorums([vec![Some(1), Some(2), Some(3)], vec![None]]), local, create_checkpoint(0))
     }
 
     #[test]

@@ -101,16 +101,6 @@ impl Fleet {
         hosts.chain(self.get_gateway(aircraft).host_indexes.iter().copied()).collect()
     }
 
-    /// Returns the further hosts of the aircraft's gateway that keep a replica of its checkpoint. They do if it has two
-    /// onboard hosts, one of them with the airframe, since it may then fly without any other replica.
-    pub fn list_ground_replica_hosts(&self, aircraft: u32) -> Vec<usize> {
-        if self.onboard_host_count != 2 || !self.airframe_host_indexes.is_empty() || aircraft >= self.aircraft_count {
-            return Vec::new();
-        }
-        let gateway_hosts = self.get_gateway(aircraft).host_indexes.iter().copied();
-        gateway_hosts.filter(|&host_index| host_index >= self.onboard_host_count).collect()
-    }
-
     pub(crate) fn list_placement(&self) -> Vec<Vec<u32>> {
         let list_process_hosts = |aircraft| {
             let processes = (0..=Process::AIRFRAME.get_index()).filter_map(Process::from_index);

@@ -74,8 +74,7 @@ impl ServedAircraft {
     ) -> anyhow::Result<Self> {
         let (AircraftPlacement { topology, airframe_host, .. }, own_index) = (placement, io.config.host_index);
         let (topology, airframe_host, lanes) = (*topology, *airframe_host, topology.get_lanes());
-        let mut linked_hosts = placement.list_hosts(&[&Process::CHANNELS, &Process::SENSORS, lanes].concat());
-        linked_hosts.extend(&placement.ground_hosts);
+        let linked_hosts = placement.list_hosts(&[&Process::CHANNELS, &Process::SENSORS, lanes].concat());
         if airframe_host == own_index {
             linked_hosts.iter().for_each(|&host_index| io.connect_host(host_index));
         } else if linked_hosts.contains(&own_index) {
@@ -91,10 +90,7 @@ impl ServedAircraft {
                 lane_count: lanes.len(),
                 safe_controls: link.mapping.convert_output(&law.safe_output),
                 external: io.config.external.map(|_| ExternalPhysics::new(number, law.initial_setpoints)),
-                quorums: Quorums {
-                    groups: [&Process::CHANNELS, lanes].map(|group| group.iter().map(find_replica).collect()),
-                    ground_hosts: placement.ground_hosts.iter().copied().filter(is_connected).collect(),
-                },
+                quorums: Quorums([&Process::CHANNELS, lanes].map(|group| group.iter().map(find_replica).collect())),
                 boot: rand::random(),
             };
             local_replica = stored.as_ref().and_then(|stored| open_local_replica(placement, stored.session));

@@ -44,8 +44,6 @@ pub struct AircraftPlacement {
     pub airframe_host: usize,
     /// The host index of each onboard process.
     pub hosts: BTreeMap<Process, usize>,
-    /// The gateway's hosts that keep a replica too, and run nothing else of this aircraft.
-    pub ground_hosts: Vec<usize>,
     /// For the airframe's checkpoint, or a replica of it.
     pub data_directory: PathBuf,
 }

@@ -4,7 +4,7 @@
 //!
 //! - A *barrier*: nothing shows an effect or a new setpoint, and no answer follows a start, until a write quorum has received
 //!   its checkpoint. That takes a round trip and no disk. The physics waits for at most [`STALL_TIMEOUT_NS`].
-//! - An effect's outcome is reported only once this host has synced it, and a write quorum or most ground replicas.
+//! - An effect's outcome is reported only once this host and a write quorum have synced it.
 
 mod quorum;
 mod replica;

@@ -2,36 +2,16 @@
 //!
 //! The replicas are in two groups, on the channels' hosts and on the lanes'. A write needs a quorum of either group, and a
 //! read one of each. A flight needs a majority of both, so an aircraft that can fly has a write quorum.
-//!
-//! With two onboard hosts an aircraft flies without its only onboard replica. It then has *ground replicas* on its gateway's
-//! hosts, which hold an outcome's second copy. No output waits for the ground link, so they are in neither quorum.
 
 /// The hosts of three channels, or of the lanes. `None` is the airframe's own host, which is no replica.
 pub(crate) type Group = Vec<Option<usize>>;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Quorums {
-    pub groups: [Group; 2],
-    pub ground_hosts: Vec<usize>,
-}
+pub(crate) struct Quorums(pub [Group; 2]);
 
 impl Quorums {
     pub fn list_hosts(&self) -> Vec<usize> {
-        [list_distinct_hosts(&self.groups.concat()), self.ground_hosts.clone()].concat()
-    }
-
-    /// Returns whether an outcome that these hosts and the airframe's own have synced may be reported.
-    pub fn is_durable(&self, has_host: impl Fn(usize) -> bool) -> bool {
-        2 * self.count_ground_hosts(&has_host) > self.ground_hosts.len() || self.is_write_quorum(has_host)
-    }
-
-    /// Intersects every majority of the ground replicas.
-    pub fn is_ground_read_quorum(&self, has_host: impl Fn(usize) -> bool) -> bool {
-        2 * self.count_ground_hosts(has_host) >= self.ground_hosts.len()
-    }
-
-    fn count_ground_hosts(&self, has_host: impl Fn(usize) -> bool) -> usize {
-        self.ground_hosts.iter().filter(|&&host| has_host(host)).count()
+        list_distinct_hosts(&self.0.concat())
     }
 
     /// Two of a group of three hosts, or one of a smaller group.
@@ -46,13 +26,13 @@ impl Quorums {
 
     /// Returns whether these hosts and the airframe's own have a majority of the channels and of the lanes.
     pub fn allows_flight(&self, has_host: impl Fn(usize) -> bool) -> bool {
-        self.groups.iter().all(|group| 2 * group.iter().filter(|host| host.is_none_or(&has_host)).count() > group.len())
+        self.0.iter().all(|group| 2 * group.iter().filter(|host| host.is_none_or(&has_host)).count() > group.len())
     }
 
     /// Returns whether the airframe waits for a write quorum before it acts. It must not if that can fail while a flight
     /// goes on after one fault: of the hosts, or of one device process, which only its lanes need.
     pub fn has_barriers(&self) -> bool {
-        let [_, lanes] = &self.groups;
+        let [_, lanes] = &self.0;
         let is_tolerated = |failed: usize| {
             let has_lanes = 2 * lanes.iter().filter(|&&host| host != Some(failed)).count() > lanes.len();
             !has_lanes || self.is_write_quorum(|host| host != failed)
@@ -63,7 +43,7 @@ impl Quorums {
     /// Yields, for each group, the number of its hosts that satisfy `has_host`, and of all its hosts.
     fn iter_counts(&self, has_host: impl Fn(usize) -> bool) -> impl Iterator<Item = (usize, usize)> {
         let count_hosts = move |hosts: Vec<usize>| (hosts.iter().filter(|&&host| has_host(host)).count(), hosts.len());
-        self.groups.iter().map(list_distinct_hosts).map(count_hosts)
+        self.0.iter().map(list_distinct_hosts).map(count_hosts)
     }
 }
 
@@ -83,8 +63,7 @@ mod tests {
         let has_host = |set: u32| move |host: usize| set >> host & 1 == 1;
         for (placement, lane_count) in (0..5usize.pow(6)).flat_map(|placement| [(placement, 1), (placement, 3)]) {
             let get_host = |index: u32| (placement / 5usize.pow(index) % 5).checked_sub(1);
-            let groups = [(0..3).map(get_host).collect(), (3..3 + lane_count).map(get_host).collect()];
-            let quorums = Quorums { groups, ground_hosts: Vec::new() };
+            let quorums = Quorums([(0..3).map(get_host).collect(), (3..3 + lane_count).map(get_host).collect()]);
             for set in 0..16 {
                 let (is_write_quorum, allows_flight) =
                     (quorums.is_write_quorum(has_host(set)), quorums.allows_flight(has_host(set)));

@@ -82,7 +82,7 @@ impl ReplicaWriter {
 
     pub fn is_synced(&self) -> bool {
         let has_synced = |host_index| self.replicas[&host_index].synced_number >= self.sync_number;
-        self.replicas.is_empty() || self.quorums.is_durable(has_synced)
+        self.replicas.is_empty() || self.quorums.is_write_quorum(has_synced)
     }
 
     /// Yields the requests that are due, each with its host. `is_awaited` says that the airframe waits for a quorum.

@@ -54,7 +54,6 @@ pub fn start_hosts<const N: usize>(external: Option<SocketAddr>) -> [Host; N] {
             topology,
             airframe_host: AIRFRAME_HOST,
             hosts: topology.iter_onboard().map(|process| (process, get_host(process))).collect(),
-            ground_hosts: Vec::new(),
             data_directory: directory.path().join("data/aircraft/airframe"),
         };
         let config = DeviceProcessConfig {

@@ -127,10 +127,7 @@ impl Store {
     /// Returns the indexes of the hosts that use this path: none for a gateway that `fleet` lacks.
     pub fn list_hosts(self, fleet: &Fleet) -> BTreeSet<usize> {
         match self {
-            Self::Aircraft(id) if id.process == Process::AIRFRAME => {
-                let ground_hosts = fleet.list_ground_replica_hosts(id.aircraft);
-                Memory::Checkpoint.list_hosts(fleet, id.aircraft).into_iter().chain(ground_hosts).collect()
-            }
+            Self::Aircraft(id) if id.process == Process::AIRFRAME => Memory::Checkpoint.list_hosts(fleet, id.aircraft),
             Self::Aircraft(id) => [fleet.get_host(id)].into(),
             Self::Gateway(index) => {
                 fleet.gateways.get(index).into_iter().flat_map(|gateway| gateway.host_indexes.clone()).collect()

@@ -206,20 +206,6 @@ fn controller_that_changes_its_number_keeps_the_hosts_log() {
 }
 
 #[test]
-fn gateway_s_host_keeps_its_ground_replica_and_retires_it_once_there_is_an_airframe_host() {
-    let gateway = "gateway_hosts = ['g']\n[[gateway]]\nhost = 'g'";
-    let (old_fleet, [.., checkpoint]) = (parse_fleet(1, 0..2, gateway), Store::list_for_aircraft(0));
-    let directory = create_flown_directory(&old_fleet, 2);
-    Marker::new(None).write_file(directory.path()).unwrap();
-    let new_fleet = parse_fleet(1, 0..2, &format!("airframe_hosts = ['rig']\n{gateway}"));
-    for (fleet, expected) in [(&old_fleet, true), (&new_fleet, false)] {
-        let config = create_config(fleet, 2, &directory);
-        inspect_directory(&config).unwrap().retire_surplus(&config).unwrap();
-        assert_eq!(checkpoint.has_files(directory.path()), expected);
-    }
-}
-
-#[test]
 fn airframe_whose_checkpoint_may_have_no_replica_does_not_move_by_itself() {
     let old_fleet = parse_fleet(1, 0..5, &format!("surface_lanes = 1\n{ONE_GATEWAY}"));
     let [old_directory, new_directory] = [4, 0].map(|host_index| create_flown_directory(&old_fleet, host_index));

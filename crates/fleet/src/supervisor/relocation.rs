@@ -112,11 +112,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
         };
         let Some(aircraft) = aircraft else { continue };
         let is_surplus = |manifest: &Manifest| {
-            let had_copy = |memory: Memory| {
-                memory.list_recorded_hosts(manifest, aircraft).contains(&(manifest.host_index as usize))
-            };
-            // A gateway's host may have had a ground replica.
-            let was_used = had_copy(memory) || memory == Memory::Checkpoint && had_copy(Memory::Journal);
+            let was_used = memory.list_recorded_hosts(manifest, aircraft).contains(&(manifest.host_index as usize));
             // Earlier releases left such copies behind. The gateways of one host can't share a journal.
             let is_leftover = stored_marker.is_none() && !was_used;
             let is_merged =

@@ -18,7 +18,6 @@ const SEPARATE_HOST: Placement = ([1, 2, 3], &[4, 5, 6]);
 const FIVE_HOSTS: Placement = ([0, 1, 2], &[3, 4, 0]);
 const TWO_HOSTS_ONE_LANE: Placement = ([0, 1, 0], &[0]);
 const TWO_HOSTS_THREE_LANES: Placement = ([1, 0, 1], &[0, 1, 0]);
-const GROUND_HOST: usize = 2;
 const ONE_HOST: Placement = ([0; 3], &[0]);
 /// Those in which no flight is possible without a replica.
 const BARRIER_PLACEMENTS: [Placement; 6] =
@@ -28,15 +27,6 @@ const ACTIONS: [CommandAction; 4] = [ReleaseCargo, ReleaseCargo, CutFuelValve, R
 
 fn start_flight(seed: u64, (channel_hosts, lane_hosts): Placement) -> Flight {
     let mut flight = Flight::new(World::new(seed, channel_hosts, lane_hosts));
-    flight.world.start_hosts();
-    flight.advance_time(200);
-    flight
-}
-
-/// Two onboard hosts, and a ground replica on host `GROUND_HOST`.
-fn start_flight_with_ground_replica(seed: u64) -> Flight {
-    let (channel_hosts, lane_hosts) = TWO_HOSTS_ONE_LANE;
-    let mut flight = Flight::new(World::with_ground_hosts(seed, channel_hosts, lane_hosts, &[GROUND_HOST]));
     flight.world.start_hosts();
     flight.advance_time(200);
     flight
@@ -116,11 +106,6 @@ fn p2_no_answer_is_wrong_under_any_faults_and_commands_execute_after_them() {
     });
 }
 
-#[test]
-fn p2_no_answer_is_wrong_under_any_faults_with_a_ground_replica() {
-    run_seeds(24, |seed| run_any_faults(start_flight_with_ground_replica(seed)));
-}
-
 fn run_any_faults(mut flight: Flight) {
     (flight.world.loss, flight.world.physics_loss) = (0.2, 0.1);
     for _ in 0..40 {
@@ -151,54 +136,9 @@ fn run_any_faults(mut flight: Flight) {
 }
 
 #[test]
-fn p2_effect_is_reported_with_either_replica_of_two_hosts_down_and_survives_the_loss_of_the_airframe_s_disk() {
-    for (down_host, restart) in [1, GROUND_HOST].into_iter().flat_map(|host| RESTARTS.map(|restart| (host, restart))) {
-        let mut flight = start_flight_with_ground_replica(0);
-        flight.advance_time(1500);
-        flight.world.back_up_disks();
-        flight.world.stop_host(down_host, Restart::KeptDisk);
-        for action in [ReleaseCargo, ReleaseCargo, CutFuelValve] {
-            flight.submit_command(action);
-            flight.advance_until(Flight::is_idle);
-        }
-        let expected = (get_levels(&flight).0, 2, true);
-        flight.world.list_hosts().into_iter().for_each(|host| {
-            flight.world.stop_host(host, if host == AIRFRAME_HOST { restart } else { Restart::KeptDisk })
-        });
-        flight.world.start_hosts();
-        // The ground link takes two round trips of 1.4 s to connect and to read.
-        cut_links(&mut flight.world, [GROUND_HOST]);
-        for duration_ms in [2800, 500] {
-            flight.advance_time(duration_ms);
-            flight.world.cuts.clear();
-            assert_eq!((get_levels(&flight), flight.count_releases()), (expected, 2), "{down_host}, {restart:?}");
-        }
-        assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
-    }
-}
-
-#[test]
-fn p2_airframe_on_an_empty_disk_does_not_continue_from_the_onboard_replica_alone() {
-    let mut flight = start_flight_with_ground_replica(0);
-    flight.advance_time(1500);
-    flight.world.stop_host(1, Restart::Process);
-    [ReleaseCargo, CutFuelValve].into_iter().for_each(|action| _ = flight.execute_command(action));
-    let expected = (get_levels(&flight).0, 1, true);
-    flight.world.stop_host(GROUND_HOST, Restart::KeptDisk);
-    flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
-    [AIRFRAME_HOST, 1].into_iter().for_each(|host| flight.world.start_host(host));
-    flight.advance_time(30_000);
-    assert_eq!(get_levels(&flight), expected);
-    flight.world.start_hosts();
-    flight.advance_time(500);
-    assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
-    assert_eq!(get_levels(&flight), (expected.0, 2, true));
-}
-
-#[test]
 fn p2_effect_is_not_reported_from_the_airframe_s_disk_alone() {
-    let mut flight = start_flight_with_ground_replica(0);
-    cut_links(&mut flight.world, [1, GROUND_HOST]);
+    let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
+    cut_links(&mut flight.world, [1]);
     assert_eq!((flight.execute_command(CutFuelValve), get_levels(&flight).2), (InProgress, true));
 }
 

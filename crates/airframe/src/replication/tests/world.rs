@@ -82,18 +82,8 @@ pub struct World {
 impl World {
     /// Every host is down, with an empty disk.
     pub fn new(seed: u64, channel_hosts: [usize; 3], lane_hosts: &[usize]) -> Self {
-        Self::with_ground_hosts(seed, channel_hosts, lane_hosts, &[])
-    }
-
-    pub fn with_ground_hosts(
-        seed: u64,
-        channel_hosts: [usize; 3],
-        lane_hosts: &[usize],
-        ground_hosts: &[usize],
-    ) -> Self {
         let find_replica = |&host: &usize| Some(host).filter(|&host| host != AIRFRAME_HOST);
-        let groups = [&channel_hosts, lane_hosts].map(|hosts| hosts.iter().map(find_replica).collect());
-        let quorums = Quorums { groups, ground_hosts: ground_hosts.into() };
+        let quorums = Quorums([&channel_hosts, lane_hosts].map(|hosts| hosts.iter().map(find_replica).collect()));
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             now_ns: 1_000_000_000,

@@ -61,10 +61,8 @@ impl DeviceLaunch {
     /// `allocate_link` returns the shared memory for one more aircraft.
     pub fn new(config: &SupervisorConfig, addresses: &AddressBook, mut allocate_link: impl FnMut() -> Region) -> Self {
         let (fleet, own_index, has_user_drivers) = (&config.fleet, config.host_index, config.has_user_drivers);
-        let is_served = |id: &ProcessId| {
-            id.process != Process::GATEWAY || fleet.list_ground_replica_hosts(id.aircraft).contains(&own_index)
-        };
-        let ids = fleet.iter_processes(own_index).filter(|id| is_served(id) && !config.has_user_drivers);
+        let ids =
+            fleet.iter_processes(own_index).filter(|id| id.process != Process::GATEWAY && !config.has_user_drivers);
         let aircraft_numbers: BTreeSet<_> = ids.map(|id| id.aircraft).collect();
         let create_placement = |&aircraft: &u32| {
             let get_host = |process| fleet.get_host(ProcessId { aircraft, process });
@@ -72,7 +70,6 @@ impl DeviceLaunch {
                 topology: fleet.topology,
                 airframe_host: get_host(Process::AIRFRAME),
                 hosts: fleet.topology.iter_onboard().map(|process| (process, get_host(process))).collect(),
-                ground_hosts: fleet.list_ground_replica_hosts(aircraft),
                 data_directory: config.get_data_directory(ProcessId { aircraft, process: Process::AIRFRAME }),
             };
             (aircraft, placement)
