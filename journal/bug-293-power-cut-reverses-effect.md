@@ -3,6 +3,7 @@
 **Found by** a model that tested the core under load, and then with a delayed fsync. It is **fixed for physics that reports `applied_effects`**, as the JSBSim bridge does, and open for any other. The first fix caused [bug 312](bug-312-intent-executes-late.md), and was undone.
 
 **How it shows.** External physics has cut the fuel when the airframe's host, and its replicas', lose power. After the restart the valve opens again with no command. The command stays `unknown`, and was never acknowledged.
+With two onboard hosts an effect waits for no replica, so the loss of the airframe's disk, or its move, does the same. A late replica that has the effect then brings it a second time.
 
 **Cause.** An effect starts when its checkpoint is only in memory. The restarted airframe sends its older levels, and a reply doesn't show the physics' own. The built-in model is not affected: it goes back with its checkpoint.
 
