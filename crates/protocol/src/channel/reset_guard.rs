@@ -15,6 +15,9 @@ const MAX_FAILURE_COUNT: u64 = 2;
 const CRASH_RETRY_INTERVAL_FRAMES: u64 = 150;
 /// After overruns they retry together.
 const OVERRUN_RETRY_INTERVAL_FRAMES: u64 = 16;
+/// An overrun of this length is retried like a crash. The supervisor may end the next one, and channels that retried it
+/// together would have no frames left for a command.
+const MIN_OUTAGE_NS: i64 = OVERRUN_RETRY_INTERVAL_FRAMES as i64 / 2 * FRAME_NS;
 
 /// Counts the failures of a channel's resets, in memory that outlives its process. A write takes effect before it returns.
 pub trait FailureCounter {
@@ -37,6 +40,8 @@ pub struct ResetFailure {
     setpoints: Setpoints,
     samples: Samples,
     cause: FailureCause,
+    /// A crash, or a call that took [`MIN_OUTAGE_NS`].
+    is_outage: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +70,8 @@ impl ResetGuard {
         let Some(counter) = &self.0 else { return compute_reset() };
         let last = counter.read_failure().filter(|last| last.setpoints == setpoints);
         let last_count = if last.is_some() { counter.get_failure_count() } else { 0 };
-        let has_crashed = last.as_ref().is_some_and(|last| last.cause == FailureCause::Crash);
-        let (is_retry_frame, description) = if has_crashed {
+        let was_outage = last.as_ref().is_some_and(|last| last.is_outage);
+        let (is_retry_frame, description) = if was_outage {
             let phase = frame.0 % (3 * CRASH_RETRY_INTERVAL_FRAMES);
             (phase == channel_index as u64 * CRASH_RETRY_INTERVAL_FRAMES, "crashed or hung")
         } else {
@@ -75,15 +80,15 @@ impl ResetGuard {
         if last_count >= MAX_FAILURE_COUNT && !is_retry_frame {
             return Err(LawError::Failed(format!("it has {description} in the last {last_count} resets")));
         }
-        let count_failure = |cause| {
-            counter.write_failure(&ResetFailure { setpoints, samples: samples.clone(), cause });
-            counter.set_failure_count(if (cause == FailureCause::Crash) == has_crashed { last_count + 1 } else { 1 });
+        let count_failure = |cause, is_outage| {
+            counter.write_failure(&ResetFailure { setpoints, samples: samples.clone(), cause, is_outage });
+            counter.set_failure_count(if is_outage == was_outage { last_count + 1 } else { 1 });
         };
-        count_failure(FailureCause::Crash);
+        count_failure(FailureCause::Crash, true);
         let (result, duration_ns, cpu_time_ns) = measure_call(&**counter, compute_reset);
         match (&result, last) {
-            _ if cpu_time_ns >= FRAME_NS => count_failure(FailureCause::Computation),
-            _ if duration_ns >= FRAME_NS => count_failure(FailureCause::Delay),
+            _ if cpu_time_ns >= FRAME_NS => count_failure(FailureCause::Computation, duration_ns >= MIN_OUTAGE_NS),
+            _ if duration_ns >= FRAME_NS => count_failure(FailureCause::Delay, duration_ns >= MIN_OUTAGE_NS),
             (Err(LawError::NoValidSample), Some(last)) => {
                 counter.write_failure(&last);
                 counter.set_failure_count(last_count);
@@ -219,6 +224,18 @@ mod tests {
         assert_eq!(list_call_frames(&counter, (0, other_setpoints), crash, 20..30), [20, 21]);
         ResetGuard(Some(counter.clone())).clear_failures();
         assert_eq!(list_call_frames(&counter, (0, other_setpoints), None, 30..32), [30, 31]);
+    }
+
+    #[test]
+    fn p5_resets_stop_if_the_supervisor_ends_only_some_of_the_long_calls() {
+        let counter = Rc::new(TestCounter::default());
+        list_call_frames(&counter, (0, SETPOINTS), Some(FailureCause::Crash), 1..2);
+        let result = ResetGuard(Some(counter.clone())).call_law((Frame(2), 0), (SETPOINTS, create_samples(2)), || {
+            counter.clocks_ns.set((12 * FRAME_NS, 0));
+            Ok(())
+        });
+        assert!(result.is_ok());
+        assert_eq!(list_call_frames(&counter, (0, SETPOINTS), Some(FailureCause::Crash), 3..500), [450]);
     }
 
     #[test]
