@@ -341,6 +341,40 @@ def test_p2_retry_of_a_rejected_attempt_shows_its_execution(gateway, page, is_co
     assert gateway.list_actions() == ["release-cargo"]
 
 
+def test_rejection_of_a_repeated_attempt_lets_no_command_overtake_the_first(gateway, page):
+    late_body = {"error": "the body did not arrive within 2s"}
+    page.route("**/v1/aircraft/0/commands", lambda route: route.fulfill(status=400, json=late_body), times=1)
+    held_routes = []
+    page.evaluate("AbortSignal.timeout = () => undefined")
+    page.route("**/v1/aircraft/0/commands", lambda route: held_routes.append(route), times=1)
+    send_hazard(page, RESTART)
+    send_hazard(page, CUT)
+    held_routes[0].abort()
+    gateway.wait_for_commands(1)
+    assert gateway.list_actions()[0] == "restart-engine"
+
+
+def test_p2_rejected_command_shows_its_execution_by_a_duplicate_of_the_tab(gateway, page):
+    page.route("**/v1/aircraft/0/commands", lambda route: route.fulfill(status=429, json={"error": "full"}), times=1)
+    command_id = send_hazard(page, RELEASE)
+    expect(get_badges(page)).to_have_text("rejected")
+    gateway.advance_clock(11_000)
+    page.reload()
+    expect(get_badges(page)).to_have_text("rejected")
+    gateway.commands[command_id] = {"id": command_id, "action": "release-cargo"}
+    expect(get_badges(page)).to_have_text("executed")
+
+
+def test_retry_has_a_successor_if_only_the_gateway_cancelled_the_command(gateway, page):
+    gateway.states["cut-fuel-valve"] = "unknown"
+    command_id = send_hazard(page, CUT)
+    expect(get_badges(page)).to_have_text("unknown")
+    send_hazard(page, CUT)
+    gateway.commands[command_id] |= {"cancel_requested": True, "cancelled_by": None}
+    gateway.states = {command_id: "refused"}
+    expect(get_badges(page)).to_have_text(["executed", "cancelled"])
+
+
 def test_setpoint_to_many_aircraft_is_not_stored_for_each_reply(fleet, page):
     template, bodies = fleet.send_request("aircraft")["aircraft"][0], []
 

@@ -15,7 +15,7 @@ import { openStoredValue } from "./storage.js";
  *   The operator's latest confirmation of an open non-repeatable command.
  * @typedef {{aircraft: number, request: import("./api.js").CommandRequest, attemptCount: number,
  *   isSuperseded: boolean, outcome: import("./api.js").Outcome, retry?: Retry, isCancelled?: boolean,
- *   isDismissed?: boolean, isRetried?: boolean}} Submission
+ *   isDismissed?: boolean, isRetried?: boolean, isAbsent?: boolean}} Submission
  *   The state is the gateway's, or `sending`, `unknown` after a timeout, or `rejected` if the request was not stored.
  * @typedef {ReturnType<typeof createSubmissionStore>} SubmissionStore
  */
@@ -42,6 +42,11 @@ function getIssueTimeMs(previousMs) {
 /** @param {number} issuedAtMs */
 function hasExpired(issuedAtMs) {
   return getGatewayTimeMs() > issuedAtMs + TTL_MS;
+}
+
+/** A duplicate of the tab may repeat a rejected request until it expires. @param {Submission} submission */
+function needsLookup({ outcome: { state }, isAbsent }) {
+  return state === "rejected" ? !isAbsent : !isFinal(state);
 }
 
 /** @param {number} aircraft @param {string} id @param {string} action @param {number} issued_at_ms
@@ -143,10 +148,10 @@ export function createSubmissionStore(operator, handleChange, signal) {
     handleChange();
   }
 
-  /** Replies can arrive out of order, so a final state stays.
+  /** Replies can arrive out of order, so a final state stays. Only the gateway's record replaces `rejected`.
    * @param {Submission} submission @param {import("./api.js").Outcome} outcome */
   function setOutcome(submission, outcome) {
-    if (isFinal(submission.outcome.state)) return;
+    if (submission.outcome.state === "rejected" ? !outcome.stages : isFinal(submission.outcome.state)) return;
     submission.outcome = outcome;
     // A setpoint to the whole fleet changes a thousand times. After a reload the gateway gives each state but `rejected`.
     storeSubmissions(submissions, submission.request.action in HAZARD_LABELS || outcome.state === "rejected");
@@ -164,8 +169,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
       return true;
     } catch (error) {
       // A 4xx reply proves that this attempt was not stored, but says nothing about another one.
-      const isRejected = getStatus(error) >= 400 && getStatus(error) < 500;
-      const state = isRejected && submission.attemptCount === 1 && !submission.isRetried ? "rejected" : "unknown";
+      const isRejected = getStatus(error) >= 400 && getStatus(error) < 500 && submission.attemptCount === 1;
+      const state = isRejected && !submission.isRetried ? "rejected" : "unknown";
       setOutcome(submission, { state, reason: getMessage(error) });
       return isRejected;
     }
@@ -224,7 +229,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     const { aircraft, request, outcome, isSuperseded } = submission;
     const id = getSuccessorId(request.id);
     if (!["refused", "lost"].includes(outcome.state) || !isRetryValid(submission, retry)) return null;
-    if (outcome.cancel_requested && !retry.followsCancellation) return null;
+    if (outcome.cancel_requested && outcome.cancelled_by !== null && !retry.followsCancellation) return null;
     // The attempt count of 1 keeps it from vouching that its ID is new.
     const successor = {
       ...createSubmission(aircraft, id, request.action, retry.issuedAtMs),
@@ -320,10 +325,12 @@ export function createSubmissionStore(operator, handleChange, signal) {
 
   /** @param {Submission} submission */
   async function refreshOutcome(submission) {
-    if (isFinal(submission.outcome.state) || submission.outcome.state === "sending") return;
+    if (!needsLookup(submission) || submission.outcome.state === "sending") return;
+    const isExpired = hasExpired(submission.request.issued_at_ms);
     try {
       setOutcome(submission, await sendRequest("GET", getCommandPath(submission.request.id)));
     } catch (error) {
+      if (submission.outcome.state === "rejected") submission.isAbsent = isExpired && getStatus(error) === 404;
       // Not even 404 is proof: the request may still be on its way.
       const reason = getStatus(error) === 404 ? "the gateway has no record of it yet" : getMessage(error);
       setOutcome(submission, { state: "unknown", reason });
@@ -354,7 +361,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
       submission.request.action in HAZARD_LABELS ? retryHazard(submission) : sendSubmission(submission),
     async refreshOutcomes() {
       writeStorage();
-      const open = submissions.filter(({ outcome }) => !isFinal(outcome.state));
+      const open = submissions.filter(needsLookup);
       await Promise.all(open.map((submission) => runLimited(submission, false, () => refreshOutcome(submission))));
     },
     /** Returns the setpoints of this tab that the aircraft's last status may lack.
