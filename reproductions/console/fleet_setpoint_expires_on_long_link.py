@@ -1,8 +1,8 @@
 """With a round trip of 80 ms between the browser and the gateway, a setpoint for 400 aircraft expires in the tab.
 
-Steps: start the gateway of a fleet of 400, and the five hosts that fly aircraft 0, 80, 160, 240 and 320. Open the console
-through a TCP proxy that delays each direction by 40 ms. Select all aircraft, and confirm a heading. Count the commands that
-reach the gateway after their 10 s. Control: the proxy has no delay.
+Steps: start the gateway of a fleet of 400, and the five hosts that fly aircraft 0, 80, 160, 240 and 320. Open the
+console through a TCP proxy that delays each direction by 40 ms. Select all aircraft, and confirm a heading. Count the
+commands that reach the gateway after their 10 s. Control: the proxy has no delay.
 Promises: B2, B8, CON-1; CHANGELOG.md, "a setpoint to the whole fleet no longer expires in the tab".
 """
 

@@ -1,7 +1,9 @@
-"""A release that gets 503 for its dead actuator's gap holds the console's fuel cut in the tab until the release expires.
+"""A release that gets 503 for its dead actuator's gap holds the console's fuel cut in the tab until the release
+expires.
 
-Steps: actuator:cargo is paused. The gateway is killed as Release cargo is confirmed, and its supervisor restarts it at
-once. Confirm Cut fuel valve. Control: the gateway is killed 0.3 s after the release's confirmation, so it has stored it.
+Steps: actuator:cargo is paused. The gateway is killed as Release cargo is confirmed, and its supervisor restarts it
+at once. Confirm Cut fuel valve. Control: the gateway is killed 0.3 s after the release's confirmation, so it has
+stored it.
 Promises: API-7 (a dead actuator delays another's command by at most 2 s), CON-1.
 """
 

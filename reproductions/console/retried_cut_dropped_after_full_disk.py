@@ -1,8 +1,10 @@
 """A confirmed Retry of a fuel cut sends no successor if the gateway itself cancelled the command after a failed commit.
 
-Steps: the single gateway's disk fills as Cut fuel valve is confirmed, so the page shows `unknown`. Confirm Retry. The disk
-gets space again, and the command is `refused`. Control: the gateway is unreachable for 11 s instead, which also gives `refused`.
-Promise: CON-1; docs/console.md, "If a non-repeatable one is then `refused` or `lost` within 10 s, a new command follows".
+Steps: the single gateway's disk fills as Cut fuel valve is confirmed, so the page shows `unknown`. Confirm Retry. The
+disk gets space again, and the command is `refused`. Control: the gateway is unreachable for 11 s instead, which also
+gives `refused`.
+Promise: CON-1; docs/console.md, "If a non-repeatable one is then `refused` or `lost` within 10 s, a new command
+follows".
 """
 
 import subprocess
