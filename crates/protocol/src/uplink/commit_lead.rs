@@ -15,7 +15,7 @@ const MAX_LEAD_FRAMES: u64 = 50;
 
 #[derive(Clone, Debug, Default)]
 pub struct CommitLead {
-    latency_ns: i64,
+    pub latency_ns: i64,
     /// See [`Uplink::get_send_frame`].
     send_frame: Option<Frame>,
 }

@@ -43,6 +43,33 @@ fn p3_dead_actuator_delays_a_fuel_cut_by_at_most_2_s_and_a_round_trip() {
 
 const LONG_ROUND_TRIP_FRAMES: u64 = 30;
 
+/// Any command takes one round trip. The wait depends on the phase of the heartbeats, which come every 10 frames.
+fn check_wait_behind_dead_actuator(round_trip_frames: u64) {
+    for (phase_frames, gap_frames) in [(0, 0), (3, 0), (5, 0), (8, 0), (5, 10), (5, 20)] {
+        let mut aircraft = start_with_ground_round_trip(round_trip_frames);
+        aircraft.run_frames(200 + phase_frames);
+        aircraft.kill_process(Process::CARGO);
+        aircraft.submit_command("drop", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.run_frames(gap_frames);
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        let frame_count =
+            aircraft.wait_until(500, |aircraft| aircraft.history.get_state("cut") == Some(CommandState::Executed));
+        assert!(frame_count <= TWO_SECONDS_FRAMES + round_trip_frames, "the fuel cut has waited for over 2 s");
+    }
+}
+
+#[test]
+fn p3_dead_actuator_is_given_up_within_2_s_up_to_a_round_trip_of_600_ms() {
+    [10, 20, LONG_ROUND_TRIP_FRAMES].into_iter().for_each(check_wait_behind_dead_actuator);
+}
+
+/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md).
+#[test]
+#[should_panic(expected = "the fuel cut has waited for over 2 s")]
+fn p3_dead_actuator_is_given_up_within_2_s_at_a_round_trip_of_1200_ms() {
+    check_wait_behind_dead_actuator(60);
+}
+
 /// Returns the frames until a fuel cut has executed behind a release whose actuator crashes instead of executing it.
 fn measure_wait_behind_crash_loop(lifetime_frames: u64) -> u64 {
     let mut aircraft = start_with_ground_round_trip(LONG_ROUND_TRIP_FRAMES);
