@@ -30,7 +30,8 @@ A fuel cut keeps the timeout. It now starts only once a controller has answered 
 1. The journal is lost, one controller has an empty disk, and the other is paused. A client sends a new, undated command with `is_new_id`.
 2. The same, but the request is a delayed first attempt, and the missing record is its retry.
 
-The first must execute and the second must not. The device's mark names the missing record only by a digest that also covers its parent and its times. Waiting is right in the second, and is what every action but the fuel cut now does.
+The first must execute and the second must not. The device's mark names the missing record only by a digest that also covers its parent and its times. A device that kept its last IDs would only need more commands after the retry.
+Waiting is right in the second, and is what every action but the fuel cut now does.
 A fuel cut must not wait in the first, so it repeats in the second. The same holds for any action behind a waivable gap: no answer can end that wait, and `is_new_id` is the documented way to command then.
 A stalled gap that an earlier boot has left [may be such a one](bug-310-one-gap-blocks-the-fleet.md).
 `issued_at_ms` tells the histories apart, unless it is within the permitted lead of the start. `gerrow uplink`, the console and the MAVLink adapter send it.

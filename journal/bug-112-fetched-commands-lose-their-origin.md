@@ -11,7 +11,8 @@ acceptance, by which the history filters. A retry with another `ttl_ms` gets 409
 
 **What stays.** The later stages and `cancelled_by` come after the record is signed, so they are not in it (`fetched_command_lacks_cancellation`, an expected failure). The last stage's time is that of the commit that shows it, so
 two histories that differ only in that time leave the same bytes on the aircraft until a further datagram arrives. Only a second round trip before each acknowledgement would close that window. A copy that follows the acknowledgement would keep
-most of them; it needs a new kind of entry in the wire format and the log, and a third log write for each command, and was not built. Commands of earlier
+most of them; it needs a new kind of entry in the wire format and the log, and a third log write for each command, and was not built.
+That argument does not cover `cancelled_by`: [a cancellation's record](bug-311-cancelled-command-resumes.md) could name its command and operator. That is a new kind of record too, and has not been tried. Commands of earlier
 releases have no origin. This entry does not cover the bug's other parts: a diverged journal's events, the upgrade to three lanes, and foreign files.
 
 **Test.** `fetched_setpoint_keeps_its_operator_and_times_and_supersedes_an_older_one`.

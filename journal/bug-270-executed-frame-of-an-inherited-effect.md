@@ -8,15 +8,16 @@ its window, with `executed_frame` 655.
 **Cause.** An effect is prepared, waits for a write quorum, and then starts. If the wait crosses a frame's boundary, the device corrects the frame, and replicates that with its next checkpoint.
 A kill before then leaves the replicas with the prepared frame.
 
-**Why it is not fixed.** The time at which an effect starts can't be durable before it starts. These options were weighed, and none was built.
+**Why no frame is right.** Take two runs in which the replicas get the prepared effect in frame N. Their replies arrive in frame N in one, and in N+1 in the other. The host fails just after the request to the physics. The replicas
+hold the same bytes, and the physics has the same step, since it stands still during the wait. So the restarted airframe can't tell the runs apart.
 
-| Option | Why not |
+| Attempt | Result |
 |---|---|
-| Always report the prepared frame | The checks would agree, and the answer would be wrong whenever the wait crosses a frame. |
-| Start an effect only in its stored frame, and otherwise prepare it again | A quorum that takes over a frame would block every fuel cut. |
-| Send the next checkpoint at once | It already follows the physics' reply, so this only shortens a window of one round trip. |
-| Report no frame for such an effect | The right fix. It changes the drivers' `ExecutionStatus`, the receipts and the controllers' logs. |
+| Start an effect only in its stored frame, and otherwise prepare it again | Built. With the script's 35 ms to the replicas, the release never took effect. A fuel cut would not either. |
+| Keep such an effect, and report it as `unknown` | Built. The script's release never became `executed`, and `p2_fault_of_one_machine_undoes_no_effect_and_leaves_no_outcome_unknown` failed. One machine's fault must cost no command. |
+| Send the next checkpoint at once | It already follows the request. The window is its transit. |
+| Report `executed` with no frame | Not built. It gives no wrong answer, but changes the drivers' public `ExecutionStatus`, the signed receipts and the controllers' logs, and clients get a frame with every `executed` today. |
 
-The error is at most the command's window of 5 frames. The clause is unchanged, so a campaign can fail by it.
+The error is at most the command's window of 5 frames, and the true frame is in that window too. The clause is unchanged, so a campaign can fail by it.
 
-**Script.** `executed_frame_too_early_after_lost_disk`.
+**Expected failure.** `executed_frame_too_early_after_lost_disk`.
