@@ -40,7 +40,8 @@ an assumption for *execution* would keep one-shot scripts working, but two radio
 
 **A fuel cut** is the one exception. It must not wait for 5 s, so after one answer a replica takes the next cut as new. A second delayed cut
 at that replica equals this retry, and executes if the valve was re-armed in between. That takes two unsigned cuts, a restart and a re-arm
-within one link's delay. The two demands contradict each other there, and we chose the cut.
+within one link's delay. So does one unmarked cut that reaches the re-arm's own replica after it
+([bug 211](bug-211-mavlink-rearmed-cut-dropped.md)). The two demands contradict each other there, and we chose the cut.
 
 ## Tests
 

@@ -65,8 +65,8 @@ pub struct Reception {
     pub round_trip_time: Duration,
     /// Whether the sender can't have seen the receiver's own acknowledgement of an equal frame yet.
     pub precedes_acknowledgement: bool,
-    /// Whether the link's previous command, of this `MAV_CMD` or a re-arm, was an equal one.
-    pub repeats_on_link: bool,
+    /// The digest and the sequence number of the link's previous command that had this `MAV_CMD` or was a re-arm.
+    pub previous_on_link: Option<(u64, u8)>,
 }
 
 impl Reception {
@@ -132,6 +132,9 @@ pub struct Entry {
     pub acknowledgement: Option<Acknowledgement>,
     /// As in [`Reception`].
     pub round_trip_time: Duration,
+    /// As in [`Reception`], for a call's first frame.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_start_time: Option<SystemTime>,
 }
 
 /// The replicated value for one sender's setpoints, or for its other commands.

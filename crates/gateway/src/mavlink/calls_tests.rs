@@ -33,7 +33,7 @@ fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) ->
         link_start_time: SystemTime::UNIX_EPOCH,
         round_trip_time: Duration::ZERO,
         precedes_acknowledgement: false,
-        repeats_on_link: false,
+        previous_on_link: None,
     }
 }
 
@@ -348,4 +348,62 @@ fn log_of_the_previous_release_is_read() {
     let mut log: CallLog = serde_json::from_str(json).unwrap();
     assert_eq!(log.signature_timestamp, 7);
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 1, 30_000)), Some((0, Role::Acknowledged)));
+}
+
+/// Adds and acknowledges each frame, 1 ms after its arrival.
+fn create_log(receptions: &[Reception]) -> CallLog {
+    let mut log = CallLog::default();
+    for &reception in receptions {
+        add_frame(&mut log, reception);
+        assert!(claim_acknowledgement(&mut log, reception.frame.id, reception.frame.id + 1));
+    }
+    log
+}
+
+#[test]
+fn equal_request_is_new_after_a_call_at_another_replica() {
+    let (release, setpoint) = (MavCmd::MAV_CMD_DO_GRIPPER, create_setpoint(3100, 4, 0, 0));
+    for [first, second, third] in [
+        [setpoint, create_setpoint(3200, 5, 0, 500), create_setpoint(3100, 6, 0, 1000)],
+        [create_action(release, 4, 0), create_rearm(release, 5, 500), create_action(release, 6, 1000)],
+    ] {
+        for previous in [first.frame, second.frame] {
+            let mut log = create_log(&[first, move_to_other_replica(second)]);
+            let third = Reception { previous_on_link: Some((previous.digest, previous.sequence)), ..third };
+            assert_eq!(add_frame(&mut log, third), Some((1000, Role::Original)));
+        }
+    }
+}
+
+#[test]
+fn copy_of_a_rejected_fuel_cut_does_not_execute_and_its_retry_does() {
+    let cut = MavCmd::MAV_CMD_USER_1;
+    let rejected = move_to_other_replica(create_action(cut, 1, 1000));
+    let mut log = create_log(&[create_action(cut, 4, 0), create_rearm(cut, 6, 100), rejected]);
+    assert_eq!(add_frame(&mut log, create_action(cut, 1, 1030)), None);
+    assert_eq!(add_frame(&mut log, create_action(cut, 2, 1100)), Some((1100, Role::Original)));
+}
+
+#[test]
+fn delayed_retransmission_of_a_fuel_cut_is_not_the_next_attempt() {
+    let cut = MavCmd::MAV_CMD_USER_1;
+    let mut log = create_log(&[create_action(cut, 0, 0), create_rearm(cut, 3, 100)]);
+    let mut delayed = create_action(cut, 1, 700);
+    delayed.frame.confirmation = 1;
+    assert_eq!(add_frame(&mut log, delayed), Some((0, Role::Acknowledged)));
+}
+
+#[test]
+fn delayed_first_frame_of_a_rejected_retransmission_is_no_new_call() {
+    for (time_ms, has_later_call) in [(600, true), (600, false), (9000, true), (9000, false)] {
+        let mut log = create_log(&[create_setpoint(3100, 0, 0, 0), create_setpoint(3200, 1, 0, 50)]);
+        let retransmission = create_setpoint(3100, 3, 1, time_ms);
+        add_frame(&mut log, retransmission);
+        let claim = Claim { frame: retransmission.frame, missing_count: 0, is_accepted: false };
+        assert!(log.claim_acknowledgement(&claim, create_time(time_ms + 1), Duration::ZERO));
+        if has_later_call {
+            add_frame(&mut log, create_setpoint(3300, 4, 0, time_ms + 50));
+        }
+        assert_eq!(add_frame(&mut log, create_setpoint(3100, 2, 0, time_ms + 600)), Some((0, Role::Acknowledged)));
+    }
 }

@@ -1,4 +1,4 @@
-//! What a port has observed of one client address. None of it can make a frame a new command.
+//! What a port has observed of one client address.
 
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
@@ -21,6 +21,7 @@ struct Observation {
     time: SystemTime,
     /// How many sequence numbers the frame has skipped.
     missing_count: u8,
+    sequence: u8,
     content: Option<Content>,
 }
 
@@ -45,7 +46,7 @@ impl Link {
         // A frame that goes back a little was reordered or duplicated.
         let missing_count = if usize::from(u8::MAX - distance) < MAX_HISTORY_LENGTH { 0 } else { distance };
         if missing_count > 0 || content.is_some() {
-            self.history.push_front(Observation { time, missing_count, content });
+            self.history.push_front(Observation { time, missing_count, sequence, content });
             self.history.truncate(MAX_HISTORY_LENGTH);
         }
     }
@@ -59,10 +60,12 @@ impl Link {
         self.iter_recent(now).map(|observation| usize::from(observation.missing_count)).sum()
     }
 
-    /// Returns whether the latest frame, which has `content`, follows an equal one with no other call or re-arm between.
-    pub fn is_repeating(&self, content: Content, now: SystemTime) -> bool {
-        let mut contents = self.iter_recent(now).filter_map(|observation| observation.content).skip(1);
-        contents.find(|other| [content.0, MavCmd::MAV_CMD_USER_2 as u16].contains(&other.0)) == Some(content)
+    /// Returns the digest and the sequence number of the last re-arm or `command` before the latest frame, a command.
+    pub fn find_previous_command(&self, command: u16, now: SystemTime) -> Option<(u64, u8)> {
+        self.iter_recent(now).skip(1).find_map(|observation| {
+            let (other_command, digest) = observation.content?;
+            [command, MavCmd::MAV_CMD_USER_2 as u16].contains(&other_command).then_some((digest, observation.sequence))
+        })
     }
 
     /// Returns whether the client's call before the one with `content` can have timed out. MAVSDK has then sent it four

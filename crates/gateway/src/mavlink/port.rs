@@ -179,7 +179,7 @@ impl Port {
         let (round_trip_time, link_start_time) = (link.round_trips.estimate_upper_bound(), link.start_time);
         let min_round_trip_time = link.round_trips.estimate_lower_bound();
         let may_follow_timeout = !round_trip_time.is_zero() && link.may_follow_timeout((command, digest), time);
-        let repeats_on_link = link.is_repeating((command, digest), time);
+        let previous_on_link = link.find_previous_command(command, time);
         drop(link);
         let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
         // A second acknowledgement would put the client one behind for good. If the first is lost, it retransmits.
@@ -220,7 +220,7 @@ impl Port {
             link_start_time,
             round_trip_time,
             precedes_acknowledgement,
-            repeats_on_link,
+            previous_on_link,
         };
         let store = if is_setpoint_command(command) { &self.setpoint_store } else { &self.action_store };
         let (verdict, (progress, started)) = (store.add_frame(caller, reception), oneshot::channel());

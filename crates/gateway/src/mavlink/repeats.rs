@@ -111,19 +111,28 @@ impl<'a> EqualCall<'a> {
     }
 
     /// Returns whether `frame` was sent after `successor`. Sequence numbers compare only within one run of a program.
-    fn is_sent_after(&self, reception: &Reception, successor: &Frame) -> bool {
-        let frame = &reception.frame;
-        let is_duplicated_by_link = self.duplicate.is_some_and(|entry| entry.frame.shares_link_with(frame));
-        let is_outside_call = |Entry { frame: own, .. }: &&Entry| {
-            successor.shares_link_with(own)
-                && frame.is_ahead_of(own)
-                && (1..=frame.get_distance_from(own)).contains(&successor.get_distance_from(own))
+    fn is_sent_after(&self, reception: &Reception, successor_entry: &Entry) -> bool {
+        let (frame, successor) = (&reception.frame, &successor_entry.frame);
+        let is_between = |sequence: u8| {
+            (1..=frame.sequence.wrapping_sub(sequence)).contains(&successor.sequence.wrapping_sub(sequence))
         };
-        // A link that repeats the call, and has not carried the successor, can be one of an earlier run.
-        let may_be_other_run = reception.repeats_on_link && frame.address != successor.address;
+        let is_outside_call = |Entry { frame: own, .. }: &&Entry| {
+            let is_same_run = successor.address == own.address
+                || successor_entry.link_start_time.is_some_and(|time| time < own.arrival_time + COPY_WINDOW);
+            is_same_run && frame.is_ahead_of(own) && is_between(own.sequence)
+        };
+        let is_duplicated_by_link = self.duplicate.is_some_and(|entry| entry.frame.shares_link_with(frame));
+        let follows_on_link = match reception.previous_on_link == Some((successor.digest, successor.sequence)) {
+            true => self.duplicate.is_none() || (frame.shares_link_with(successor) && !is_duplicated_by_link),
+            false => frame.shares_link_with(successor) && !is_duplicated_by_link,
+        };
+        // A link that has repeated the call past the successor's number is one of another run.
+        let is_other_run = reception
+            .previous_on_link
+            .is_some_and(|(digest, sequence)| digest == frame.digest && !is_between(sequence));
         frame.is_signed_after(successor)
-            || (frame.shares_link_with(successor) && frame.is_ahead_of(successor) && !is_duplicated_by_link)
-            || (self.duplicate.is_none() && !may_be_other_run && self.entries.iter().any(is_outside_call))
+            || (follows_on_link && frame.is_ahead_of(successor))
+            || (self.duplicate.is_none() && !is_other_run && self.entries.iter().any(is_outside_call))
     }
 
     fn find_passed_successor(&self, reception: &Reception) -> Option<&'a Entry> {
@@ -132,8 +141,9 @@ impl<'a> EqualCall<'a> {
         let is_retry = reception.frame.confirmation == 0 && self.get_last_entry().was_rejected();
         let last = self.entries.iter().rfind(|entry| !(is_retry && entry.was_rejected()));
         let is_later = |entry: &&Entry| last.is_none_or(|last| entry.frame.arrival_time >= last.frame.arrival_time);
+        let is_overtaken = self.successors.last().is_some_and(|entry| reception.frame.is_overtaken_by(&entry.frame));
         let mut successors = self.successors.iter().copied().filter(is_later);
-        successors.rfind(|successor| self.is_sent_after(reception, &successor.frame))
+        successors.rfind(|successor| !is_overtaken && self.is_sent_after(reception, successor))
     }
 
     /// Returns whether the frame can be a copy or a retransmission of this call.
@@ -143,6 +153,14 @@ impl<'a> EqualCall<'a> {
         if frame.confirmation > 0 {
             // A client can have several calls open, but it re-arms only after its retries.
             return passed_successor.is_none_or(|entry| entry.frame.command == frame.command);
+        }
+        // It can be the delayed first frame of a retransmission that came after the sender's other calls.
+        let is_latest =
+            |entry: &Entry| passed_successor.is_none_or(|other| other.frame.arrival_time < entry.frame.arrival_time);
+        let is_retransmitted =
+            |entry: &&Entry| entry.frame.confirmation > 0 && frame.is_overtaken_by(&entry.frame) && is_latest(entry);
+        if self.entries.iter().any(is_retransmitted) {
+            return true;
         }
         // Such a call has no command, and each of its retries is examined anew.
         let is_rejected = last.call.role == Role::Untraceable && last.acknowledgement.is_some();
@@ -196,7 +214,7 @@ impl<'a> EqualCall<'a> {
                 && (entry.frame.command != frame.command || is_answered_since)
                 && (is_in_order || needs_acknowledgement(reception, entry))
         };
-        self.entries.iter().filter(|_| frame.confirmation == 0).chain(successor).any(is_evidence)
+        frame.confirmation == 0 && self.entries.iter().chain(successor).any(is_evidence)
     }
 
     fn is_answered_despite(&self, reception: &Reception, evidence: &Entry) -> bool {
@@ -218,9 +236,9 @@ impl<'a> EqualCall<'a> {
     fn find_evidence_of_age(&self, reception: &Reception) -> Option<&'a Entry> {
         let frame = &reception.frame;
         let is_recent = |entry: &&Entry| is_within(entry.frame.arrival_time, frame.arrival_time, DUPLICATE_WINDOW);
-        let successor = self.successors.first().copied().filter(is_recent);
-        let successor =
-            successor.filter(|_| !self.successors.iter().any(|entry| self.is_sent_after(reception, &entry.frame)));
+        let is_passed = self.find_passed_successor(reception).is_some();
+        let mut successors = self.successors.iter().copied().filter(is_recent);
+        let successor = successors.rfind(|entry| !is_passed && !frame.is_ahead_of(&entry.frame));
         self.duplicate.or(successor).or(self.entries.iter().copied().find(|entry| frame.is_overtaken_by(&entry.frame)))
     }
 }
@@ -276,7 +294,11 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
     let has_crossed =
         has_crossed && passed_successor.is_none_or(|entry| entry.frame.arrival_time < previous.frame.arrival_time);
     if !has_crossed && frame.is_fuel_cut() && call.is_next_fuel_cut(reception) {
-        return if call.successors.is_empty() { start_unless_copy(reception) } else { start_call(log, reception, now) };
+        // The frame of a cut from before the re-arm must not silence this one.
+        let rearm_and_duplicate = call.successors.last().zip(duplicate);
+        let is_before_rearm =
+            rearm_and_duplicate.is_some_and(|(rearm, cut)| cut.frame.arrival_time < rearm.frame.arrival_time);
+        return if is_before_rearm { start_call(log, reception, now) } else { start_unless_copy(reception) };
     }
     if !has_crossed && !call.may_include(reception) {
         return start_unless_copy(reception);
@@ -293,7 +315,8 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
         Role::Original => Role::Pending,
         role => role,
     };
-    Some(Entry { frame, call: CallReference { role, ..previous.call }, acknowledgement: None, round_trip_time })
+    let call = CallReference { role, ..previous.call };
+    Some(Entry { frame, call, acknowledgement: None, round_trip_time, link_start_time: None })
 }
 
 /// A frame that repeats no logged call can still repeat one that was evicted, or whose other frames were lost.
@@ -301,7 +324,13 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
     let Reception { frame, issue_time, round_trip_time, is_setpoint, .. } = *reception;
     let create_entry = |role| {
         let call = CallReference { id: frame.id, issue_time, role };
-        Some(Entry { frame, call, acknowledgement: None, round_trip_time })
+        Some(Entry {
+            frame,
+            call,
+            acknowledgement: None,
+            round_trip_time,
+            link_start_time: Some(reception.link_start_time),
+        })
     };
     if frame.is_fuel_cut() {
         return create_entry(Role::Original);

@@ -183,7 +183,7 @@ impl Simulation {
             link_start_time: link.start_time,
             round_trip_time,
             precedes_acknowledgement,
-            repeats_on_link: link.is_repeating((command, digest), time),
+            previous_on_link: link.find_previous_command(command, time),
         };
         let (number, boot) = (replica.transactions.start_transaction(caller, digest).unwrap(), replica.boot);
         let task = Task { number, reception, request, call_index, is_answered, stage: Stage::Store };
