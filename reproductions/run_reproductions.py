@@ -30,6 +30,7 @@ VARIANTS = {
     "first_change_after_upgrade_resets_airframe": ["--secret-elsewhere"],
     "frozen_sensor_beside_unequal_rates": ["--phase"],
     "group_setpoint_blocks_fuel_cut": ["--flying"],
+    "mavlink_command_after_replica_change_dropped": ["--release"],
     "mavlink_crossing_drops_command": ["--accepted", "--recovered"],
     "long_round_trip_between_replicas": ["--600-ms"],
     "later_overrun_blocks_fuel_cut": ["--abort"],

@@ -67,6 +67,8 @@ pub struct Reception {
     pub precedes_acknowledgement: bool,
     /// The digest and the sequence number of the link's previous command that had this `MAV_CMD` or was a re-arm.
     pub previous_on_link: Option<(u64, u8)>,
+    /// Whether the link has delivered a frame with this content and sequence number before. The log omits ignored frames.
+    pub is_duplicate_on_link: bool,
 }
 
 impl Reception {

@@ -34,6 +34,7 @@ fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) ->
         round_trip_time: Duration::ZERO,
         precedes_acknowledgement: false,
         previous_on_link: None,
+        is_duplicate_on_link: false,
     }
 }
 

@@ -68,6 +68,13 @@ impl Link {
         })
     }
 
+    /// Returns whether more than one recent frame has `sequence` and `content`.
+    pub fn has_duplicate(&self, sequence: u8, content: Content, now: SystemTime) -> bool {
+        // A retransmission can follow its first frame by `HISTORY_DURATION`, and a retry can follow that by as much.
+        let recent = self.history.iter().filter(|other| is_within(other.time, now, 2 * HISTORY_DURATION));
+        recent.filter(|other| (other.sequence, other.content) == (sequence, Some(content))).count() > 1
+    }
+
     /// Returns whether the client's call before the one with `content` can have timed out. MAVSDK has then sent it four
     /// times, and each transmission has either arrived or left a gap in the sequence numbers.
     pub fn may_follow_timeout(&self, (command, digest): Content, now: SystemTime) -> bool {

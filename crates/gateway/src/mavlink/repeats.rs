@@ -159,7 +159,12 @@ impl<'a> EqualCall<'a> {
             |entry: &Entry| passed_successor.is_none_or(|other| other.frame.arrival_time < entry.frame.arrival_time);
         let is_retransmitted =
             |entry: &&Entry| entry.frame.confirmation > 0 && frame.is_overtaken_by(&entry.frame) && is_latest(entry);
-        if self.entries.iter().any(is_retransmitted) {
+        // If the link has delivered that first frame, this one is a next run's retry, unless a later call has ended it.
+        let may_be_delayed = |entry: &Entry| {
+            !reception.is_duplicate_on_link
+                || self.successors.iter().any(|other| other.frame.arrival_time > entry.frame.arrival_time)
+        };
+        if self.entries.iter().copied().filter(is_retransmitted).any(may_be_delayed) {
             return true;
         }
         // Such a call has no command, and each of its retries is examined anew.
@@ -294,10 +299,13 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
     let has_crossed =
         has_crossed && passed_successor.is_none_or(|entry| entry.frame.arrival_time < previous.frame.arrival_time);
     if !has_crossed && frame.is_fuel_cut() && call.is_next_fuel_cut(reception) {
-        // The frame of a cut from before the re-arm must not silence this one.
-        let rearm_and_duplicate = call.successors.last().zip(duplicate);
-        let is_before_rearm =
-            rearm_and_duplicate.is_some_and(|(rearm, cut)| cut.frame.arrival_time < rearm.frame.arrival_time);
+        // A cut from before the re-arm must not silence this one, nor must its copies if this link has carried it.
+        let is_before_rearm = call.successors.last().is_some_and(|rearm| {
+            let is_own_duplicate =
+                |cut: &&Entry| frame.shares_link_with(&cut.frame) && frame.sequence == cut.frame.sequence;
+            let mut cuts = call.entries.iter().copied().filter(is_own_duplicate).chain(duplicate);
+            cuts.any(|cut| cut.frame.arrival_time < rearm.frame.arrival_time)
+        });
         return if is_before_rearm { start_call(log, reception, now) } else { start_unless_copy(reception) };
     }
     if !has_crossed && !call.may_include(reception) {

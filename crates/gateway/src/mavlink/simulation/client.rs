@@ -194,13 +194,7 @@ impl Simulation {
         let round_trip_ms = 2 * delays_ms.iter().min().unwrap();
         let is_answerable = loss_rate == 0.0 && !has_faults && (library != Library::Mavsdk || round_trip_ms < 1000);
         if needs_retry && is_answerable {
-            // On a fixed port, a new run's first frame can equal the delayed first frame of a rejected retransmission.
-            let may_equal_delayed =
-                library == Library::CommandLong && self.settings.has_fixed_port && restart_rate == 1.0;
-            self.require_condition(
-                start_ms < first_start_ms + MAX_RETRY_DURATION_MS || may_equal_delayed,
-                "a retry never succeeds",
-            );
+            self.require_condition(start_ms < first_start_ms + MAX_RETRY_DURATION_MS, "a retry never succeeds");
             // The frames of a next run on several links or on a fixed port can equal copies or duplicates.
             let may_equal_copy = restart_rate > 0.0 && (delays_ms.len() > 1 || self.settings.has_fixed_port);
             // On a slow link, MAVSDK's equal call continues the retransmissions of the previous one.

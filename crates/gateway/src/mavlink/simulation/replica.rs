@@ -184,6 +184,7 @@ impl Simulation {
             round_trip_time,
             precedes_acknowledgement,
             previous_on_link: link.find_previous_command(command, time),
+            is_duplicate_on_link: link.has_duplicate(sequence, (command, digest), time),
         };
         let (number, boot) = (replica.transactions.start_transaction(caller, digest).unwrap(), replica.boot);
         let task = Task { number, reception, request, call_index, is_answered, stage: Stage::Store };
