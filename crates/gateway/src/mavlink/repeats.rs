@@ -299,11 +299,10 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
     let has_crossed =
         has_crossed && passed_successor.is_none_or(|entry| entry.frame.arrival_time < previous.frame.arrival_time);
     if !has_crossed && frame.is_fuel_cut() && call.is_next_fuel_cut(reception) {
-        // A cut from before the re-arm must not silence this one, nor must its copies if this link has carried it.
+        // A cut from before the re-arm must not silence this one, nor must a frame that can be its late copy.
         let is_before_rearm = call.successors.last().is_some_and(|rearm| {
-            let is_own_duplicate =
-                |cut: &&Entry| frame.shares_link_with(&cut.frame) && frame.sequence == cut.frame.sequence;
-            let mut cuts = call.entries.iter().copied().filter(is_own_duplicate).chain(duplicate);
+            let has_equal_sequence = |cut: &&Entry| frame.sequence == cut.frame.sequence;
+            let mut cuts = call.entries.iter().copied().filter(has_equal_sequence).chain(duplicate);
             cuts.any(|cut| cut.frame.arrival_time < rearm.frame.arrival_time)
         });
         return if is_before_rearm { start_call(log, reception, now) } else { start_unless_copy(reception) };
