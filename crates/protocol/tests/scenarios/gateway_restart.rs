@@ -269,27 +269,56 @@ fn p2_first_command_executes_after_four_restarts_that_the_gateway_saw_and_many_t
     aircraft.wait_for_state("cargo", CommandState::Executed, 150);
 }
 
+/// With `is_log_unread`, only controller 1 gets the cancellation, and it is cut off from the restore on.
+fn restore_backup_after_cancellation(has_actuator_restarted: bool, is_log_unread: bool) -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(150);
+    aircraft.drop_packets(|packet| packet.receiver == Process::CARGO);
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 100_000);
+    aircraft.run_frames(2);
+    let backup = aircraft.back_up_journal();
+    aircraft.drop_packets(move |packet| is_log_unread && packet.involves_process(Process::CONTROLLERS[0]));
+    assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap())));
+    aircraft.run_frames(20);
+    aircraft.kill_process(Process::GATEWAY);
+    // The channels forget the withdrawal, after its last version has expired.
+    aircraft.run_frames(100);
+    let restarted = Process::CHANNELS.into_iter().chain(has_actuator_restarted.then_some(Process::CARGO));
+    restarted.for_each(|process| aircraft.restart_process(process, Disk::Keep));
+    aircraft.clear_filters();
+    aircraft.drop_packets(move |packet| is_log_unread && packet.involves_process(Process::CONTROLLERS[1]));
+    aircraft.restore_journal(backup);
+    aircraft
+}
+
 #[test]
 fn p2_cancelled_command_is_not_resumed_from_a_backup() {
     for has_actuator_restarted in [false, true] {
-        let mut aircraft = Aircraft::start_flying();
-        aircraft.run_frames(150);
-        aircraft.drop_packets(|packet| packet.receiver == Process::CARGO);
-        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 100_000);
-        aircraft.run_frames(2);
-        let backup = aircraft.back_up_journal();
-        assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap())));
-        aircraft.run_frames(20);
-        aircraft.kill_process(Process::GATEWAY);
-        // The channels forget the withdrawal, after its last version has expired.
-        aircraft.run_frames(100);
-        let restarted = Process::CHANNELS.into_iter().chain(has_actuator_restarted.then_some(Process::CARGO));
-        restarted.for_each(|process| aircraft.restart_process(process, Disk::Keep));
-        aircraft.clear_filters();
-        aircraft.restore_journal(backup);
+        let mut aircraft = restore_backup_after_cancellation(has_actuator_restarted, false);
         aircraft.wait_until(300, |aircraft| aircraft.history.get_state("cargo").is_some_and(CommandState::is_final));
         assert_eq!(aircraft.history.discrete_actuation_count, 0, "{has_actuator_restarted}");
     }
+}
+
+fn check_cancellation_in_unread_log(has_actuator_restarted: bool) {
+    let mut aircraft = restore_backup_after_cancellation(has_actuator_restarted, true);
+    aircraft.run_frames(400);
+    assert_eq!(aircraft.history.discrete_actuation_count, 0, "the cancelled command has executed");
+    aircraft.clear_filters();
+    aircraft.wait_until(500, |aircraft| aircraft.history.get_state("cargo").is_some_and(CommandState::is_final));
+    assert_eq!(aircraft.history.discrete_actuation_count, 0);
+}
+
+#[test]
+fn p2_command_is_not_resumed_for_a_new_boot_while_a_log_is_unread() {
+    check_cancellation_in_unread_log(true);
+}
+
+/// An expected failure (journal/bug-327-cancellation-in-unread-log.md).
+#[test]
+#[should_panic(expected = "the cancelled command has executed")]
+fn p2_cancellation_in_an_unread_log_holds_for_the_same_boot() {
+    check_cancellation_in_unread_log(false);
 }
 
 #[test]
