@@ -314,6 +314,22 @@ fn p2_command_is_not_resumed_for_a_new_boot_while_a_log_is_unread() {
     check_cancellation_in_unread_log(true);
 }
 
+#[test]
+fn p2_open_command_executes_after_a_gateway_restart_with_one_controller_down() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(150);
+    aircraft.kill_process(Process::CONTROLLERS[1]);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 100_000);
+    aircraft.run_frames(2);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    // The version from before the restart expires.
+    aircraft.run_frames(100);
+    aircraft.clear_filters();
+    aircraft.wait_until(300, |aircraft| aircraft.history.get_state("cut").is_some_and(CommandState::is_final));
+    assert_eq!(aircraft.history.get_state("cut"), Some(CommandState::Executed));
+}
+
 /// An expected failure (journal/bug-327-cancellation-in-unread-log.md).
 #[test]
 #[should_panic(expected = "the cancelled command has executed")]
