@@ -15,7 +15,7 @@ follow the same rule for a new epoch.
 **Test.** `p2_open_command_executes_once_after_a_restart_of_the_gateway_and_its_actuator`, which starts twice from one journal. `p2_inherited_release_is_refused_although…` relied on the refusal, and
 now gives its command a time to live that ends during the start.
 
-**Cost.** It first let [a cancelled command resume](bug-311-cancelled-command-resumes.md) from a backup.
+**Cost.** It first let [a cancelled command resume](bug-311-cancelled-command-resumes.md) from a backup, so it [needs both controllers](bug-327-cancellation-in-unread-log.md).
 
 ## What stays
 

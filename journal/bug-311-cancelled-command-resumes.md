@@ -10,6 +10,7 @@ actuator behind a cut link, that was so before too.
 **Fix.** The cancellation of a signed command adds a record to its chain, which goes to both controllers at once. A gateway that finds a record which its journal lacks resumes nothing.
 
 **What stays.** A cancellation that has reached neither a controller nor the device is lost with the journal that alone held it. The aircraft and the backup are then those of a history without it.
+For one in a silent controller's log, see [bug 327](bug-327-cancellation-in-unread-log.md).
 
 **Test.** `p2_cancelled_command_is_not_resumed_from_a_backup`.
 

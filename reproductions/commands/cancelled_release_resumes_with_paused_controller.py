@@ -21,7 +21,7 @@ def test_cancelled_release(binary: str) -> str | None:
     with Deployment(binary, gateway_count=1, has_external_physics=True) as fleet:
         fleet.start_hosts()
         fleet.wait_for_flight()
-        host, onboard_host = fleet.gateway_hosts[0], fleet.onboard_hosts[0]
+        host = fleet.gateway_hosts[0]
 
         def run_tool(*arguments: str) -> None:
             result = fleet.run_gerrow(*arguments, "--data-directory", host)
