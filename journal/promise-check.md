@@ -213,6 +213,59 @@ Each named campaign had seed 0. The runs on 4 to 12 shared cores had an optimize
 
 Each run with a changed product found something that the last had not, so one pass of these campaigns proves little.
 
+## After the bug fixes
+
+Seed 0, one fleet for each run, on 8 cores of a virtual machine: three runs at a time for the first six, and then two. During the first six, compilers and another test
+used the same cores. A is 96ae7fa with the first fixes of bugs 110 and 193, and that of 271. B is 71423c2 with those of 272 and 299 to 302 too. Both are optimized debug builds.
+The first six runs had the clauses of f09077b, and the others the [narrowed ones](bug-110-checkers-excuses.md). The seventh and eighth had the client that [hid bug 271](bug-271-connection-closed-after-an-early-refusal.md).
+A fleet was flown again only after its failure had led to a change.
+
+| Fleet | Product | IDs | Faults | Idle | Stolen | Result |
+|---|---|---|---|---|---|---|
+| `overlapping` 0 | f09077b | 18,070 | 519 | 3% | 13% | Failed: 4 `P5.safe_state`, 13 `api.reply`, 98 `liveness.commands`, 30 `liveness.frames` |
+| `one-machine` 0 | f09077b | 19,308 | 500 | 3% | 16% | Held |
+| `restarts-one-gateway` 0 | f09077b | 10,546 | 200 | 3% | 14% | Failed: 3 `P3.window`, 19 `liveness.commands`, 24 `liveness.frames` |
+| `redundant` 0 | f09077b | 24,892 | 500 | 4% | 6% | Failed: 1 `P5.safe_state`, 61 `api.reply`, 14 `liveness.commands` |
+| `restarts-one-machine` 0 | f09077b | 18,039 | 200 | 5% | 5% | Held |
+| `overlapping-single` 0 | f09077b | 20,246 | 515 | 8% | 4% | Held |
+| `restarts` 0 | f09077b | 13,777 | 206 | 33% | 3% | Held |
+| `one-gateway` 0 | f09077b | 16,768 | 534 | 36% | 2% | Held |
+| `one-lane` 0 | f09077b | 16,960 | 584 | 43% | 0% | Held |
+| `overlapping` 1 | f09077b | 16,868 | 525 | 42% | 0% | Failed: 2 `P4.physics` |
+| `one-machine` 1 | f09077b | 16,905 | 575 | 54% | 0% | Held |
+| `restarts-one-gateway` 1 | A | 16,853 | 200 | 49% | 0% | Failed: 2 `P4.deadline` |
+| `redundant` 1 | A | 16,864 | 558 | 41% | 0% | Held |
+| `restarts-one-machine` 1 | A | 17,301 | 200 | 54% | 0% | Held |
+| `overlapping-single` 1 | A | 15,647 | 504 | 47% | 0% | Held; 4 IDs `unknown` |
+| `restarts` 1 | A | 13,591 | 206 | 40% | 0% | Held |
+| `one-gateway` 1 | A | 16,780 | 542 | 51% | 0% | Held |
+| `one-lane` 1 | A | 16,883 | 583 | 51% | 0% | Held |
+| `overlapping` 2 | A | 17,029 | 542 | 53% | 0% | Held |
+| `one-machine` 2 | A | 16,919 | 534 | 54% | 0% | Held |
+| `restarts-one-gateway` 2 | A | 16,308 | 200 | 45% | 0% | Held |
+| `redundant` 2 | A | 16,781 | 559 | 42% | 0% | Held |
+| `restarts-one-machine` 2 | A | 15,213 | 200 | 62% | 0% | Held |
+| `overlapping-single` 2 | A | 17,775 | 513 | 61% | 0% | Held |
+| `restarts` 2 | B | 13,478 | 206 | 46% | 0% | Failed: 1 `report.verdict`, 1 `report.verdict.P5` |
+| `one-gateway` 2 | B | 16,782 | 559 | 47% | 0% | Held |
+| `one-lane` 2 | B | 16,782 | 583 | 45% | 0% | Held |
+| `overlapping` 0 | B | 18,215 | 519 | 44% | 0% | Held |
+| `redundant` 0 | B | 16,798 | 559 | 41% | 0% | Held |
+| `restarts-one-gateway` 0 | B | 16,706 | 200 | 46% | 0% | Held |
+| `restarts-one-gateway` 1 | B | 17,069 | 200 | 45% | 0% | Held |
+| `overlapping` 1 | B | 17,927 | 549 | 56% | 0% | Held |
+
+| Violations | Cause | Outcome |
+|---|---|---|
+| 74 `api.reply` | The product's: a replica's early 503 closed the connection. | [Fixed](bug-271-connection-closed-after-an-early-refusal.md) |
+| 3 `P3.window` | The product's: `executed_frame` was a frame early after the airframe lost its disk. | [Open](bug-270-executed-frame-of-an-inherited-effect.md) |
+| 2 `P4.deadline` | The product's: a controller's clock was a frame behind in a cold start. | [Fixed](bug-272-late-send-after-a-jump-past-the-floor.md) |
+| 2 `P4.physics` | The check's. In a cold start the computers had a frame time an hour behind for 90 ms, which no output had. Two effects came 8 and 34 ms after their bindings, and counted as an hour late. | In a cold start the binding channels' clocks count. That also catches a late effect before a step forward, which the outputs' times excused. The stored flight then held. |
+| `report.verdict` | The checker's: we had [narrowed a limit](bug-110-checkers-excuses.md) by a wrong derivation. | The earlier limit is back. No result of a second check of that flight was kept. |
+| 5 `P5.safe_state` | Starved cores. In the three that we read, the surface had been safe, and its report reached the lane 24 to 70 ms after that had ended. | No change |
+| 54 `liveness.frames`, 117 `liveness.commands` | Starved cores. Those that we read lie in the minute in which the compilers started, with stalls of up to 90 ms in every process. | No change |
+| 14 `liveness.commands` in `redundant` | The physics failed an effect as late. The two that we read started in the last frame of their window, on starved cores. Where their last milliseconds went was not traced. | No change |
+
 ## The earlier series, on one lane and one gateway
 
 Every mode ran once on a release build of commit `f9f7784`, and no clause was violated. Up to four flights ran at a time on 20 cores
