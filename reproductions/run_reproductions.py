@@ -43,6 +43,7 @@ VARIANTS = {
     "old_gap_with_dead_controller_blocks_fleet": ["--undated"],
     "old_setpoint_after_journal_loss": ["--refilled"],
     "power_cut_undoes_unconfirmed_effect": ["--applied-effects"],
+    "restarted_lane_reports_flying": ["--one-lane", "--kill-airframe"],
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
     "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
     "restore_on_new_disk_false_p3": ["--record-only"],

@@ -110,7 +110,8 @@ impl OnboardNode {
         {
             report.sensor_faults = self.observer.get_sensor_faults();
             // A silent surface causes no recorded event, since the lane can't know its state.
-            self.observer.set_own_condition(Condition::SafeState, report.safe_state);
+            let is_safe = report.safe_state && report.has_started() || report.is_surface_silent;
+            self.observer.set_own_condition(Condition::SafeState, is_safe);
         }
         self.heartbeat_count += 1;
         let heartbeat = Heartbeat {

@@ -60,6 +60,11 @@ impl SurfaceLink {
         self.grant
     }
 
+    /// Returns how many requests this boot has sent, one in each frame, if it has no grant yet.
+    pub fn count_ungranted_requests(&self) -> u64 {
+        if self.grant.is_none() { self.request_count } else { 0 }
+    }
+
     /// Keeps `report` and returns true, unless a newer one has overtaken it.
     pub fn handle_report(&mut self, lane: usize, report: &SurfaceReport, context: &mut Context) -> bool {
         if let Some(held) = self.get_report().filter(|held| (held.epoch, held.number) >= (report.epoch, report.number))

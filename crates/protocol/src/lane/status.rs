@@ -151,8 +151,15 @@ impl Lane {
     pub(super) fn describe_surface(&self, frame: Frame) -> LaneReport {
         let report = self.link.get_report();
         let summary = report.and_then(|report| report.summary);
-        let is_surface_silent = self.announced.is_surface_silent;
-        let safe_state = self.announced.is_safe || summary.is_none() || is_surface_silent;
+        // A new boot can read a report that the surface sent to an earlier one, however long ago.
+        let is_surface_silent = self.announced.is_surface_silent
+            || summary.is_some() && self.link.count_ungranted_requests() > SILENT_SURFACE_FRAMES;
+        let is_safe = if self.frames.is_started() {
+            self.announced.is_safe
+        } else {
+            report.is_some_and(|report| report.is_safe())
+        };
+        let safe_state = is_safe || summary.is_none() || is_surface_silent;
         let last_output = summary.filter(|summary| !summary.is_migrated());
         let (outputs, missed_count) = report.zip(last_output).map_or_else(Default::default, |(report, last)| {
             // A frame that had a record may have moved a silent surface, and a count that included it could go back.

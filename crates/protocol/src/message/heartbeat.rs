@@ -82,6 +82,11 @@ pub struct SensorFaults {
 }
 
 impl LaneReport {
+    /// Returns whether the surface has fenced this boot of the lane, and the lane has reached its first frame.
+    pub fn has_started(&self) -> bool {
+        self.first_epoch.is_some()
+    }
+
     pub fn has_flown(&self) -> bool {
         self.summary.is_some()
     }

@@ -57,7 +57,7 @@ impl Monitor {
         self.peers[process.get_index()].mismatch = Some(part);
     }
 
-    pub fn handle_heartbeat(&mut self, process: Process, heartbeat: Heartbeat, sent_ns: i64, now_ns: i64) {
+    pub fn handle_heartbeat(&mut self, process: Process, mut heartbeat: Heartbeat, sent_ns: i64, now_ns: i64) {
         let peer = &mut self.peers[process.get_index()];
         let is_answer = peer.challenge_nonce.take_if(|nonce| *nonce == heartbeat.nonce).is_some();
         let known = peer.heard.as_ref().map(|heard| &heard.heartbeat).filter(|known| known.boot == heartbeat.boot);
@@ -66,6 +66,14 @@ impl Monitor {
         if known.is_none() && !is_answer && peer.challenge_nonce.is_none() {
             self.schedule_challenge(process);
         } else if is_fresh {
+            // A lane's restart is no evidence that its surface has returned.
+            if let RoleReport::Surfaces(report) = &mut heartbeat.report
+                && let Some(RoleReport::Surfaces(previous)) = peer.heard.as_ref().map(|heard| &heard.heartbeat.report)
+                && previous.is_surface_silent
+                && !report.has_started()
+            {
+                (report.is_surface_silent, report.safe_state) = (true, true);
+            }
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, sent_ns });
             peer.mismatch = None;
             if let Some(&LaneReport { safe_state, summary, missed_count, .. }) = self.select_lane_report(now_ns) {

@@ -259,3 +259,18 @@ fn lane_that_cannot_send_to_its_peers_costs_no_frame_beside_the_only_controller(
         assert_eq!(aircraft.run_frames(1000), 0, "{lane:?}");
     }
 }
+
+#[test]
+fn p5_stopped_surface_stays_silent_across_restarts_of_the_lanes() {
+    for (mut aircraft, lane_count) in [(Aircraft::start_flying(), 1), (Aircraft::start_with_lanes(), 3)] {
+        aircraft.world.stop_surface();
+        aircraft.run_frames(50);
+        LANES[..lane_count].iter().for_each(|&lane| aircraft.restart_process(lane, Disk::Keep));
+        for _ in 0..100 {
+            aircraft.run_frames(1);
+            assert!(aircraft.get_status().surfaces.unwrap().is_surface_silent);
+        }
+        aircraft.world.start_surface(SurfaceRestart::Killed);
+        aircraft.wait_until(35, |aircraft| aircraft.get_status().mode == AircraftMode::Flying);
+    }
+}

@@ -59,3 +59,24 @@ fn frames_with_a_record_count_as_missed_only_on_the_surface_s_word() {
     deliver_report(&mut lane, &mut process, &safe);
     assert_eq!(lane.describe_surface(FRAME + 100).missed_count, 99);
 }
+
+#[test]
+fn p5_restarted_lane_reports_a_surface_that_never_fences_it_as_silent() {
+    let (mut lane, mut process) = boot_lane();
+    deliver_report(&mut lane, &mut process, &SurfaceReport { grants: [None; 3], ..create_moved_report(FRAME) });
+    for offset in 1..100 {
+        process.set_frame(FRAME + offset);
+        lane.poll(&mut process.create_context());
+        let report = lane.describe_surface(FRAME + offset);
+        assert_eq!([report.safe_state, report.is_surface_silent], [offset >= 30; 2], "offset {offset}");
+    }
+    deliver_report(&mut lane, &mut process, &SurfaceReport { number: 3, ..create_moved_report(FRAME + 99) });
+    assert!(!lane.describe_surface(FRAME + 99).safe_state);
+}
+
+#[test]
+fn p5_lane_reports_a_safe_surface_before_its_first_frame() {
+    let (mut lane, mut process) = boot_lane();
+    deliver_report(&mut lane, &mut process, &SurfaceReport { epoch: Epoch(EPOCH.0 + 1), ..create_moved_report(FRAME) });
+    assert!(!lane.frames.is_started() && lane.describe_surface(FRAME).safe_state);
+}
