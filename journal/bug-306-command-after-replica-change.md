@@ -12,4 +12,7 @@ address, or if the later one's link was already up. A frame that is in doubt, an
 **Test.** `equal_request_is_new_after_a_call_at_another_replica`. Scripts: `mavlink_command_after_replica_change_dropped`, with `--release`,
 and `mavsdk_setpoint_dropped_after_replica_loss`.
 
+**Failed attempt.** An earlier run's slow link is also up already, so its late frame made a retransmission new (simulation seed 16397). Two addresses
+at one replica now count as two runs: `call_of_another_run_does_not_make_a_retransmission_new`.
+
 **Cost.** One more time in the log for each call.

@@ -408,3 +408,12 @@ fn delayed_first_frame_of_a_rejected_retransmission_is_no_new_call() {
         assert_eq!(add_frame(&mut log, create_setpoint(3100, 2, 0, time_ms + 600)), Some((0, Role::Acknowledged)));
     }
 }
+
+#[test]
+fn call_of_another_run_does_not_make_a_retransmission_new() {
+    let mut other_run = move_to_other_replica(create_setpoint(3200, 4, 0, 900));
+    other_run.frame.address.set_port(9999);
+    let mut log = create_log(&[create_setpoint(3100, 1, 0, 0), other_run]);
+    let retransmission = move_to_other_replica(create_setpoint(3100, 5, 0, 2200));
+    assert_eq!(add_frame(&mut log, retransmission), Some((0, Role::Acknowledged)));
+}

@@ -117,8 +117,12 @@ impl<'a> EqualCall<'a> {
             (1..=frame.sequence.wrapping_sub(sequence)).contains(&successor.sequence.wrapping_sub(sequence))
         };
         let is_outside_call = |Entry { frame: own, .. }: &&Entry| {
-            let is_same_run = successor.address == own.address
-                || successor_entry.link_start_time.is_some_and(|time| time < own.arrival_time + COPY_WINDOW);
+            // A run has one link to each replica.
+            let is_second_link =
+                |other: &Frame| other.receiver_id == successor.receiver_id && other.address != successor.address;
+            let was_link_up = successor_entry.link_start_time.is_some_and(|time| time < own.arrival_time + COPY_WINDOW);
+            let is_same_run =
+                successor.address == own.address || (was_link_up && !is_second_link(own) && !is_second_link(frame));
             is_same_run && frame.is_ahead_of(own) && is_between(own.sequence)
         };
         let is_duplicated_by_link = self.duplicate.is_some_and(|entry| entry.frame.shares_link_with(frame));
