@@ -14,13 +14,18 @@ use crate::message::{Issuer, Origin};
 
 /// A shorter failure may end by itself.
 const ROLLBACK_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
+/// An outage can close a rollback that would have helped, so all are tried again. One that crashes the law restarts every
+/// channel, so the delay grows fourfold with each round, up to this round's.
+const MAX_BACKOFF_ROUND: u32 = 4;
 /// Covers the longest ground round trip.
 const ROLLBACK_TTL_MS: u32 = 3000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Rollbacks {
-    /// Since when the law has failed in this safe state, and which of `CommandAction::SETPOINTS` were tried in it.
+    /// When this round began, and which of `CommandAction::SETPOINTS` were tried in it.
     failure: Option<(i64, [bool; 3])>,
+    /// Counts from 0 in each safe state.
+    round: u32,
 }
 
 fn list_values(Setpoints { altitude_m, heading_deg, airspeed_m_s }: Setpoints) -> [f32; 3] {
@@ -28,11 +33,17 @@ fn list_values(Setpoints { altitude_m, heading_deg, airspeed_m_s }: Setpoints) -
 }
 
 impl Rollbacks {
-    /// Returns the index and the previous value of the latest setpoint that this safe state has not yet tried.
+    /// Returns the index and the previous value of the latest setpoint that this round has not yet tried.
     fn take_candidate(&mut self, summary: &Summary, values: [Option<f32>; 3], now_ns: i64) -> Option<(usize, f32)> {
-        let (_, tried) = self.failure.as_mut().filter(|(since_ns, _)| now_ns >= *since_ns + ROLLBACK_DELAY_NS)?;
+        let delay_ns = ROLLBACK_DELAY_NS * 4_i64.pow(self.round.min(MAX_BACKOFF_ROUND));
+        let (_, tried) = self.failure.as_mut().filter(|(since_ns, _)| now_ns >= *since_ns + delay_ns)?;
         let candidates = (0..3).filter(|&index| !tried[index] && values[index].is_some());
-        let index = candidates.max_by_key(|&index| summary.history.sequences[index])?;
+        let Some(index) = candidates.max_by_key(|&index| summary.history.sequences[index]) else {
+            if tried.contains(&true) {
+                *self = Self { failure: None, round: self.round + 1 };
+            }
+            return None;
+        };
         tried[index] = true;
         Some((index, values[index]?))
     }
@@ -60,7 +71,7 @@ impl Uplink {
         let Some(report) = self.monitor.select_lane_report(now_ns) else { return };
         let Some(summary) = report.summary else { return };
         if !report.safe_state {
-            self.rollbacks.failure = None;
+            self.rollbacks = Rollbacks::default();
             return;
         }
         if self.monitor.find_failed_epoch(now_ns).is_none_or(|epoch| epoch <= summary.epoch) {

@@ -108,6 +108,21 @@ fn setpoint_is_rolled_back_after_a_restart_of_the_gateway_also_on_an_empty_disk(
 }
 
 #[test]
+fn rollback_that_an_outage_has_closed_is_submitted_again() {
+    let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(0)));
+    execute_setpoint(&mut aircraft, "good", CommandAction::SetHeading, 120.0);
+    execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
+    wait_for_safe_state(&mut aircraft);
+    aircraft.run_frames(30);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Sample(_)));
+    aircraft.run_frames(250);
+    aircraft.clear_filters();
+    aircraft.wait_until(300, |aircraft| aircraft.is_flying());
+    assert_eq!(aircraft.run_frames(100), 0);
+    assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+}
+
+#[test]
 fn p2_setpoint_is_not_rolled_back_after_a_failure_that_the_samples_caused() {
     for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
         let mut aircraft = Aircraft::start_with_law(topology, create_law(RestrictedLaw));
