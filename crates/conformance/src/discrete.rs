@@ -124,9 +124,10 @@ impl Actuator {
         })?;
         drop(self);
         rig.restart_devices()?;
+        let status = Self::start_boot(rig)?.wait_for_status(sequence, boot)?;
         ensure!(
-            Self::start_boot(rig)?.wait_for_status(sequence, boot)? != ExecutionStatus::NotExecuted,
-            "durable memory: sequence number {sequence} is NotExecuted after a power cut during its effect; expected \
+            matches!(status, ExecutionStatus::Unknown | ExecutionStatus::Executed { .. }),
+            "durable memory: sequence number {sequence} is {status:?} after a power cut during its effect; expected \
              Unknown or Executed"
         );
         Ok(())

@@ -21,6 +21,8 @@ enum Defect {
     LateWrite,
     /// A discrete device writes its memory after the effect, before it confirms.
     EarlyEffect,
+    /// A discrete device reports `Failed` for an effect that it had not confirmed at a power cut.
+    FalseFailure,
     /// The surface holds an output for 10 more frames.
     Timeout,
 }
@@ -31,6 +33,7 @@ struct Traffic {
     has_closure: Cell<bool>,
     last_sent: Cell<Sequence>,
     last_confirmed: Cell<Sequence>,
+    was_interrupted: Cell<bool>,
 }
 
 struct DefectiveRig(Rig, Defect, Rc<Traffic>);
@@ -42,9 +45,10 @@ impl TestRig for DefectiveRig {
 
     fn restart_devices(&mut self) -> io::Result<()> {
         self.0.firmware = None;
+        self.2.was_interrupted.set(self.2.last_sent > self.2.last_confirmed);
         let is_memory_lost = match self.1 {
             Defect::LateWrite => !self.2.has_closure.get(),
-            Defect::EarlyEffect => self.2.last_sent > self.2.last_confirmed,
+            Defect::EarlyEffect => self.2.was_interrupted.get(),
             defect => defect == Defect::Memory,
         };
         if is_memory_lost {
@@ -104,7 +108,7 @@ impl<D> Defective<D> {
             Defect::Deadline => *deadline_ns += 50 * FRAME_NS,
             Defect::Fence => *fencing_token = self.token,
             Defect::Timeout if *deadline_ns > read_clock_ns() => *deadline_ns += 10 * FRAME_NS,
-            Defect::Memory | Defect::LateWrite | Defect::EarlyEffect | Defect::Timeout => {}
+            Defect::Memory | Defect::LateWrite | Defect::EarlyEffect | Defect::FalseFailure | Defect::Timeout => {}
         }
     }
 }
@@ -148,7 +152,10 @@ impl DiscreteDriver for Defective<Box<dyn DiscreteDriver>> {
     }
 
     fn receive_reply(&mut self) -> Option<DiscreteReply> {
-        let reply = self.driver.receive_reply()?;
+        let mut reply = self.driver.receive_reply()?;
+        if self.defect == Defect::FalseFailure && self.traffic.was_interrupted.get() {
+            reply.status = ExecutionStatus::Failed;
+        }
         if matches!(reply.status, ExecutionStatus::Executed { .. }) {
             self.traffic.last_confirmed.set(self.traffic.last_sent.get());
         }
@@ -191,4 +198,10 @@ fn surface_that_holds_an_output_too_long_fails() {
 fn device_that_moves_before_it_writes_its_memory_fails() {
     let error = check_discrete_driver(&mut DefectiveRig(Rig::new(), Defect::EarlyEffect, Rc::default())).unwrap_err();
     assert!(error.to_string().contains("power cut during its effect"), "{error:#}");
+}
+
+#[test]
+fn device_that_reports_an_interrupted_effect_as_failed_fails() {
+    let error = check_discrete_driver(&mut DefectiveRig(Rig::new(), Defect::FalseFailure, Rc::default())).unwrap_err();
+    assert!(error.to_string().contains("is Failed after a power cut"), "{error:#}");
 }
