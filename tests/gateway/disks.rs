@@ -346,10 +346,12 @@ fn command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome() {
         let _pause = send_without_controllers(&fleet, &request);
         fleet.kill_supervisor();
         fleet.restart_fleet(|_| {});
-        assert_eq!(wait_until_final(&fleet, &request).executed_frame, None);
+        let command = wait_until_final(&fleet, &request);
+        // The device's proven mark lets the command resume.
+        assert_eq!(command.state, CommandState::Executed, "{:?}: {:?}", command.id, command.reason);
         fleet.wait_until_flying();
         assert_eq!(fleet.run_uplink(0, "later", &request.action, request.value).state, CommandState::Executed);
-        assert_eq!(fleet.check_record()["commands"]["executed"], 1);
+        assert_eq!(fleet.check_record()["commands"]["executed"], 2);
     }
 }
 
