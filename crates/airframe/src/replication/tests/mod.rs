@@ -212,6 +212,32 @@ fn check_power_cuts(has_applied_effects: bool) {
     }
 }
 
+/// Every host stops in order just after a release, and the airframe's machine is replaced.
+fn check_replacement_after_release(has_applied_effects: bool) {
+    let mut flight = start_flight(0, FIVE_HOSTS);
+    (flight.has_setpoints, flight.world.has_applied_effects) = (false, has_applied_effects);
+    flight.submit_command(ReleaseCargo);
+    flight.advance_until(|flight| flight.world.physics.release_count == 1);
+    flight.lose_actuation();
+    flight.world.list_hosts().into_iter().for_each(|host| flight.world.shut_down_host(host));
+    flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
+    flight.world.start_hosts();
+    flight.advance_time(2000);
+    assert_eq!(flight.world.physics.release_count, 1, "the release is reversed");
+}
+
+#[test]
+fn p2_replacement_of_the_airframe_s_machine_keeps_a_release_that_the_physics_reports() {
+    check_replacement_after_release(true);
+}
+
+/// An expected failure: see journal/bug-293-power-cut-reverses-effect.md.
+#[test]
+#[should_panic = "the release is reversed"]
+fn p2_replacement_of_the_airframe_s_machine_keeps_an_unacknowledged_release() {
+    check_replacement_after_release(false);
+}
+
 #[test]
 fn p2_unsynced_effect_survives_a_second_restart_before_or_after_the_first_reply_of_the_physics() {
     for (restart, physics_loss) in
