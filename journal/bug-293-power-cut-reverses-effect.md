@@ -4,6 +4,8 @@
 
 **How it shows.** External physics has cut the fuel when the airframe's host, and its replicas', lose power. After the restart the valve opens again with no command. The command stays `unknown`, and was never acknowledged.
 With two onboard hosts an effect waits for no replica, so the loss of the airframe's disk, or its move, does the same. A late replica that has the effect then brings it a second time.
+So does an orderly stop during an effect, if the airframe's machine is then replaced: the replicas hold the effect only as prepared, as they do if it was withdrawn. A tester saw such levels once, and
+`p2_replacement_of_the_airframe_s_machine…` shows the reversal in virtual time, and that the key prevents it.
 
 **Cause.** An effect starts when its checkpoint is only in memory. The restarted airframe sends its older levels, and a reply doesn't show the physics' own. The built-in model is not affected: it goes back with its checkpoint.
 
