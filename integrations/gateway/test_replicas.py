@@ -117,6 +117,18 @@ def test_p2_mavlink_attempts_are_shared_by_the_replicas(group: Group) -> None:
     assert [has_executed(2), has_executed(3)] == [True, False]
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bug-210-copy-on-slower-link.md")
+def test_next_run_of_a_mavlink_program_is_acknowledged_at_another_replica(group: Group) -> None:
+    """Each run has a new socket, and numbers its frames from 0."""
+    for host in group.hosts[:2]:
+        link = mavutil.mavlink_connection(f"udpout:{host}:{group.mavlink_port}")
+        link.mav.command_long_send(1, 1, mavlink.MAV_CMD_DO_GRIPPER, 0, 1, 0, 0, 0, 0, 0, 0)
+        reply = link.recv_match(type="COMMAND_ACK", blocking=True, timeout=TIMEOUT_S)
+        if reply is None and host != group.hosts[0]:
+            raise TimeoutError(f"no COMMAND_ACK from {host} within {TIMEOUT_S} s")
+        assert reply.result == mavlink.MAV_RESULT_ACCEPTED
+
+
 def test_copy_of_a_message_is_denied_on_another_replica(tmp_path: Path) -> None:
     group = Group(tmp_path, aircraft_count=251)
     addresses = [f"{group.hosts[0]}:{group.mavlink_port}", f"{group.hosts[1]}:{group.mavlink_port + 250}"]

@@ -790,3 +790,9 @@ def test_p4_effect_in_a_cold_start_is_judged_by_the_frame_time_of_its_binding(
     stopped = (*CHANNELS, *CONTROLLERS, SURFACES)
     flight = Flight(0, events, [Fault(0, name, "kill", "keep", 2020 * FRAME_NS, 2090 * FRAME_NS) for name in stopped])
     assert [violation.clause for violation in check_effect_times(flight)] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-110-checkers-excuses.md")
+def test_p1_divergent_digest_is_reported_beside_a_version_that_no_channel_received(pickled_evidence):
+    """A vote's event lacks the version, so the export equals that of a flight in which a channel used the second."""
+    test_p1_each_further_digest_needs_an_unexpired_version(pickled_evidence, 0, ["ab"], is_violation=True)

@@ -174,6 +174,32 @@ fn p5_safe_output_begins_after_exactly_five_frames_whatever_the_faults() {
     flight.assert_clean();
 }
 
+/// Returns a flight whose last output is in frame 1199, and whose safe output begins at `time_ns`.
+fn create_late_safe_output(time_ns: i64) -> Flight {
+    let mut flight = Flight::with_missed(1200..1212, true);
+    flight.get_event(AIRFRAME, 1205, 1).time_ns = time_ns;
+    flight.get_event(AIRFRAME, 1205, 2).time_ns = time_ns + 1000;
+    flight
+}
+
+/// An expected failure (journal/bug-110-checkers-excuses.md).
+#[test]
+#[should_panic(expected = "P5 held")]
+fn p5_safe_output_after_146_ms_without_a_stall_is_late() {
+    assert!(!create_late_safe_output(get_time_ns(1206, 7001)).check_events().verdicts[&P5].held, "P5 held");
+}
+
+/// An expected failure (journal/bug-110-checkers-excuses.md). The runner's probe saw no stall of the host.
+#[test]
+#[should_panic(expected = "P5 held")]
+fn p5_safe_output_behind_a_stall_of_only_its_own_process_is_late() {
+    let create_flight = || create_late_safe_output(get_time_ns(1208, 1));
+    create_flight().assert_violation(P5, "as late as 179 ms");
+    let mut flight = create_flight();
+    flight.add_event(AIRFRAME, 1208, 0, Event::Stall { duration_us: 60_000 });
+    assert!(!flight.check_events().verdicts[&P5].held, "P5 held");
+}
+
 #[test]
 fn p5_last_outage_is_judged_up_to_the_recorded_stop_of_the_surface() {
     for (stop_frame, is_violation) in [(1984, false), (1990, true)] {

@@ -303,6 +303,7 @@ fn unknown_layout_needs_a_move_unless_its_key_files_or_the_remaining_data_show_o
     let (old_keys, gateway) = (Some(directory.path()), "gateway_hosts = ['h5']\n[[gateway]]\nhost = 'h5'");
     for (name, key_directory, hosts, data_indexes, expected) in [
         ("the same hosts have never flown", old_keys, &[0, 1, 2, 3, 4][..], &[][..], true),
+        ("two are replaced, and none has data", old_keys, &[0, 1, 2, 13, 14], &[], false),
         ("two are replaced", old_keys, &[0, 1, 2, 13, 14], &[0, 1, 2, 5], false),
         ("one is replaced", None, &[0, 1, 2, 3, 14], &[0, 1, 2, 3, 5], true),
         ("only the gateway remains", None, &[10, 11, 12, 13, 14], &[5], false),
@@ -390,4 +391,17 @@ fn files_of_the_previous_release_stay_valid() {
     }
     // That release put a removed aircraft's data on the first host.
     assert!(history.add_layout(&Fleet { aircraft_count: 2, ..fleet }).unwrap());
+}
+
+/// An expected failure (journal/bug-173-first-change-after-upgrade.md).
+#[test]
+#[should_panic(expected = "the blank hosts wait")]
+fn unknown_layout_that_never_flew_starts_with_one_host_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    (0..5).for_each(|index| fs::write(directory.path().join(format!("h{index}.keys")), "").unwrap());
+    let fleet = parse_fleet(1, [0, 1, 2, 3, 14], ONE_GATEWAY);
+    let mut history = LayoutHistory::from_key_directory(Some(directory.path()), &fleet);
+    history.add_layout(&fleet).unwrap();
+    let statuses = vec![create_status(None, false); 5];
+    assert!(history.compute_generation().is_change_complete(&fleet, &statuses), "the blank hosts wait");
 }
