@@ -55,3 +55,7 @@ These two need a new field in the record, and were not attempted.
 
 - **Votes that differ while two versions of a setpoint are live** (`count_hidden_inputs`). A vote's event lacks the version, so diverged states with equal outputs pass in that frame.
 - **A stall that the device process caused itself** is subtracted from a late safe output, since its event has no CPU time. The promise check's `P5.safe_output` subtracts nothing.
+
+The expected failures are `p5_safe_output_after_146_ms_without_a_stall_is_late`, `test_p1_divergent_digest_is_reported_beside_a_version_that_no_channel_received` and
+`p5_safe_output_behind_a_stall_of_only_its_own_process_is_late`. The record lacks what separates each from a correct flight, so removing an excuse alone would give false violations,
+also in the records of earlier releases. Each fix needs a new version of the format, and its test then needs the new field.

@@ -17,3 +17,5 @@ heard, and those with data hold a quorum of each aircraft's memories.
 
 **Cost.** A fleet that has never flown, and gets other hosts under an existing secret without its history, needs `move-data --allow-missing`. Deleting
 `fleet.toml.layouts` no longer ends a wait, since that is exactly this bug's situation.
+
+With one host of five replaced, f09077b started such a fleet. `unknown_layout_that_never_flew_starts_with_one_host_replaced` is the expected failure.

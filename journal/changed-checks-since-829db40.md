@@ -46,3 +46,46 @@ docstrings and comments: only the runner and `check_history.py` differ. It built
 ## Afterwards
 
 The runner now requires exit code 1 of an expected failure, and the README has the known issues. The reader did not see the changes after f26ba4d.
+
+## From f09077b to 92e76f5
+
+Another model, which wrote none of these changes, read the changed and deleted lines of the tests, checkers, simulator, planted bugs, scripts and manual, and commit d50323d.
+It compared with f09077b, and relied on the review above for the step to 829db40. It ran only the restored cases, so the verdicts are model-labelled.
+
+### Weaker
+
+| Where | What passed | Repair |
+|---|---|---|
+| `test_p2_mavlink_attempts_are_shared_by_the_replicas` uses one socket | A program's next run gets no acknowledgement at another replica. 829db40 gives one, so MAV-1 and MAV-2 are weaker. [Bug 210](bug-210-copy-on-slower-link.md) has the argument. | The case is back, and the product fails it: an expected failure and a known issue. |
+| The layout test of an unknown predecessor lost "one of five replaced, all blank" | That fleet started, and now waits. [Bug 173](bug-173-first-change-after-upgrade.md) has the argument. | The same. The dropped case of two replaced blank hosts is back too, and passes. |
+| The controller log's compaction test lost its late copy of an old record | That test no longer shows that such a copy stays out of memory. | None yet: append `setpoints[..2]` again before the assertions. |
+| `precedes_record` (bug 301) | In a service, an unbound command's false acknowledgement for a frame before the record, or its false `failed` before the first signature. | None: a correct flight on an older journal leaves the same events. Scenarios and the simulator have no such excuse. |
+
+### Justified
+
+| Change | Why |
+|---|---|
+| `P4.physics` uses the binding channels' clocks in a cold start | The 4 ms remain. Its test reports an effect that is 5 ms late for a step in either direction, and the outputs' times excused one of those. |
+| The deleted expected failure of `P2.once` | It required a violation of a correct flight. Its replacement has that flight and a repeated effect. |
+| The checker's other excuses (bugs 299, 300, 302) | Each needs a gap or a gateway's restart, and has a test in which the true violation is still reported. |
+| `api.gap` reads the aircraft that the 503 names; a reset is recomputed with its own setpoint | They follow the product, and are as exact. |
+| The simulated devices have one clock (bug 252) | A deadline keeps its remaining time. Only seed 627 tests it. |
+| `command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome` (d50323d) | It required no execution, and now exactly one, in the reply and the record. That is B2, and as exact. It no longer covers a refusal after the kill. |
+| Two scenarios of `id_memory`, the waits of generated and typed IDs, and the operator's setpoint for a failing law | Commands now resume, wait or are rolled back. Each test still asserts one exact result. |
+| Two MAVLink unit tests expect a repeat where they expected a new command | Bug 210's rule. One also asserts the window's end. |
+| The other layout tests | Every row of the waiting table remains, and three are new. A removed aircraft's move is required one change earlier. One asserts `layout_id` in place of `is_moved_in`. |
+| `full_disk_blocks_election` has another set-up | Its verdict is unchanged. We did not see the new set-up fail on a build with that bug. |
+
+### As strict or stricter
+
+- "Allow the safe output 160 ms again" restores f09077b's limit and test exactly.
+- The narrowed excuses of [bug 110](bug-110-checkers-excuses.md), and the simulator's rule for waivers.
+- The planted bug `reset-forgets-setpoints`, the conformance test, the airframe's seeded test and `determinism`'s cases.
+- The other scripts changed only in their docstrings or gained variants. Those that left `expected-failures.toml` must now pass.
+
+The simulated disk answers a read of the log at once and has no separate segments, so the simulator covers no slow read or lost segment.
+
+### Promises
+
+These are weaker than at 829db40, each with a file here: MAVLink's repeats (210), a removed aircraft's data (240), blank hosts (173), a refusal that waits for a controller's sync (250),
+a cancellation that is lost with the journal (311), a delayed first attempt (25), and outcomes older than the record (301). We found none without one.
