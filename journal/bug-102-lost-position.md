@@ -21,12 +21,21 @@ the positions that the journal has kept. A fetched command now has none where it
 
 ## The check at a start
 
-The same report notes that a start serves before its check of the journal has ended, which takes 25 s for a million commands. This is narrowed, and not closed:
+The same report notes that a start serves before its check of the journal has ended, which takes 25 s for a million commands. Until it ends:
 
 - A start after a damaged write-ahead log waits for the whole check.
 - Every start first compares the newest 10,000 chain records with their rows, which is the case that [released cargo twice](bug-012-stale-row-executes-twice.md).
 - Every row that is read has its checksum verified, and an ID is absent only if two indexes lack it.
+- A client's search of the history or the events, and the replay of a resumed stream, compare the rows of each index that they use with a scan of the table. A difference is damage: the request gets 503,
+  and the journal is rebuilt. Before, a damaged index hid a row until the check found it.
 
-What is left is damage in another index, which can hide a row from a search until the check finds it (`search_before_check_ends`, which exits with 1). Waiting at each start would not remove that, since a page can be damaged at any time between two daily checks.
-It would block a single gateway's fuel cuts for 18 s more for each day in the journal, which is never shortened. Only a checksum on each page closes it. SQLite offers that as a C extension that
-the bundled source lacks, and a VFS of our own needs `unsafe` code and a new page format. Neither was attempted.
+**Tests.** `flipped_bit_in_an_index_fails_a_verified_search_or_changes_no_result`, and the script `search_before_check_ends`.
+
+**Cost.** During that check, each such request reads a whole table. Four run at once, and a further one gets 429 after 1 s. They have their own permits, so no command waits for them.
+
+**Still open.** An index that is damaged while the gateway runs can hide a row from a search until the next daily check (`search_before_check_ends --while-running`). The MAVLink adapter's own searches
+also rely on the indexes during the start's check, since a fuel cut can't wait for a scan. A fix exists, but none of these was attempted:
+
+- A scan for every search takes a time that grows with the journal, which is never shortened.
+- A second copy of each of the ten indexes keeps searches bounded. It needs a new version of the journal, and nearly doubles the pages that a commit writes.
+- SQLite offers a checksum on each page as a C extension that the bundled source lacks. A VFS of our own needs `unsafe` code and a new page format.

@@ -3,17 +3,18 @@
 Steps (single gateway): three releases execute, and the gateway's host stops. One stored event is copied a million
 times, so that the check takes several seconds, as for a journal of a day or two. One byte of the index of actions is
 flipped. The host starts, and the releases are searched as soon as it answers. `--control` flips no byte.
+With `--while-running`, no event is copied, and the byte is flipped after the start's check has ended.
 
 Promises: API-8 and DUR-4.
 
-Cause: no checksum covers an index, and a start waits for the check of the whole file for only 1 s; see
-journal/bug-102-lost-position.md.
+Cause: no checksum covers an index. Only `--while-running` is open: see journal/bug-102-lost-position.md.
 """
 
 import contextlib
 import os
 import signal
 import sqlite3
+import sys
 
 from deployment import Deployment, get_json, list_events, require_executed, require_setup, submit_command
 from fault_injection import mount_tmpfs
@@ -21,6 +22,7 @@ from ground_core_support import IS_CONTROL, enter_isolated_environment
 
 from fleet import run_main, wait_until
 
+IS_WHILE_RUNNING = "--while-running" in sys.argv
 PAGE_BYTES = 4096
 COPY_EVENT = """
     WITH RECURSIVE copies(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM copies LIMIT 1000000)
@@ -42,13 +44,18 @@ def test_search(binary: str) -> str | None:
         fleet.stop_hosts(host, signal_number=signal.SIGTERM)
         path = fleet.get_gateway_directory(host) / "journal.sqlite"
         with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
-            connection.execute(COPY_EVENT)
+            if not IS_WHILE_RUNNING:
+                connection.execute(COPY_EVENT)
             (page,) = connection.execute("SELECT rootpage FROM sqlite_schema WHERE name = 'by_action'").fetchone()
+        if IS_WHILE_RUNNING:
+            fleet.start_hosts(host)
+            fleet.wait_for_flight()
         with open(path, "r+b") as file:
             start = (page - 1) * PAGE_BYTES
             offset = start + os.pread(file.fileno(), PAGE_BYTES, start).rindex(b"release-cargo")
             os.pwrite(file.fileno(), b"r" if IS_CONTROL else b"p", offset)
-        fleet.start_hosts(host)
+        if not IS_WHILE_RUNNING:
+            fleet.start_hosts(host)
 
         def search_releases() -> dict | None:
             reply = get_json(host, "/v1/commands?action=release-cargo")

@@ -238,8 +238,10 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 published_ns = now_ns;
                 status_deadline_ns = (now_ns / STATUS_INTERVAL_NS + 1) * STATUS_INTERVAL_NS;
                 anyhow::ensure!(self.effects.group.is_running(), "the journal's replica has stopped");
-                if let Ok(Err(error)) = verification_results.try_recv() {
-                    self.handle_input(Input::ReadFailure(error))?;
+                match verification_results.try_recv() {
+                    Ok(Ok(())) => self.gateway.mark_journal_verified(),
+                    Ok(Err(error)) => self.handle_input(Input::ReadFailure(error))?,
+                    Err(_) => {}
                 }
                 self.retry_held_requests();
                 self.start_commit();

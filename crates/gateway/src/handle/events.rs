@@ -20,8 +20,7 @@ impl Gateway {
 
     pub async fn search_events(&self, query: EventQuery) -> Result<EventPage, ApiError> {
         let limit = validate_limit(query.limit.unwrap_or(MAX_PAGE_ROWS))?;
-        self.0.group.wait_until_current().await?;
-        self.read_journal(&self.0.search_permits, move |view| view.search_events(&query, limit)).await
+        self.run_verified_search(&self.0.search_permits, move |view| view.search_events(&query, limit)).await
     }
 
     /// Returns once the acknowledgement is durable.

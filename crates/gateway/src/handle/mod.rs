@@ -13,6 +13,7 @@ mod write_tests;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ use crate::replication::Group;
 use crate::{setpoints, status};
 
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+const DEFAULT_HISTORY_ROWS: u32 = 50;
 pub(crate) const MAX_PAGE_ROWS: u32 = 500;
 /// A subscriber that falls further behind gets `RecvError::Lagged`.
 const UPDATE_BUFFER_CAPACITY: usize = 16_384;
@@ -59,6 +61,10 @@ struct Shared {
     search_permits: Arc<Semaphore>,
     /// A submission waits for the value of the tokens or of its MAVLink sender, and must not wait for clients' reads.
     value_permits: Arc<Semaphore>,
+    /// For the searches that scan a table, which must not delay those of a MAVLink command.
+    scan_permits: Arc<Semaphore>,
+    /// Whether the whole journal has passed a check since the start.
+    is_journal_verified: AtomicBool,
 }
 
 struct AircraftSlot {
@@ -130,6 +136,8 @@ impl Gateway {
             lookup_permits: Arc::new(Semaphore::new(4)),
             search_permits: Arc::new(Semaphore::new(2)),
             value_permits: Arc::new(Semaphore::new(4)),
+            scan_permits: Arc::new(Semaphore::new(4)),
+            is_journal_verified: AtomicBool::new(false),
         }))
     }
 
@@ -295,8 +303,15 @@ impl Gateway {
         command
     }
 
+    /// Answers a client's search; see [`Self::run_verified_search`].
+    pub(crate) async fn search_verified_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
+        let limit = validate_limit(query.limit.unwrap_or(DEFAULT_HISTORY_ROWS))?;
+        self.run_verified_search(&self.0.search_permits, move |view| view.search_history(&query, limit)).await
+    }
+
+    /// Relies on the indexes, so its time does not grow with the journal.
     pub async fn search_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
-        let limit = validate_limit(query.limit.unwrap_or(50))?;
+        let limit = validate_limit(query.limit.unwrap_or(DEFAULT_HISTORY_ROWS))?;
         self.0.group.wait_until_current().await?;
         self.read_journal(&self.0.search_permits, move |view| view.search_history(&query, limit)).await
     }
@@ -315,6 +330,14 @@ impl Gateway {
     pub(crate) async fn list_updates(&self, event_id: u64) -> Result<Vec<Update>, ApiError> {
         self.0.group.wait_until_current().await?;
         self.read_journal(&self.0.lookup_permits, move |view| view.list_updates(event_id, MAX_PAGE_ROWS)).await
+    }
+
+    /// Fails if a stream that resumes after `event_id` would omit a row; see [`Self::run_verified_search`].
+    pub(crate) async fn verify_replay(&self, event_id: u64) -> Result<(), ApiError> {
+        let verify_updates = move |view: &JournalView| {
+            view.verify_updates(if view.is_foreign_event_id(event_id)? { 0 } else { event_id })
+        };
+        self.run_verified_search(&self.0.lookup_permits, verify_updates).await
     }
 
     pub(crate) async fn get_last_event_id(&self) -> Result<u64, ApiError> {
@@ -378,6 +401,27 @@ impl Gateway {
             }
             reply => Ok(reply.into_command()),
         }
+    }
+
+    pub(crate) fn mark_journal_verified(&self) {
+        self.0.is_journal_verified.store(true, Ordering::Relaxed);
+    }
+
+    /// No checksum covers an index, so until the journal has passed its check, `search` compares its rows with a table scan.
+    async fn run_verified_search<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        search: impl FnOnce(&JournalView) -> anyhow::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.0.group.wait_until_current().await?;
+        if self.0.is_journal_verified.load(Ordering::Relaxed) {
+            return self.read_journal(permits, search).await;
+        }
+        let verified_search = |view: &JournalView| {
+            view.enable_index_verification();
+            search(view)
+        };
+        self.read_journal(&self.0.scan_permits, verified_search).await
     }
 
     async fn read_journal<T: Send + 'static>(

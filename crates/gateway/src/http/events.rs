@@ -54,7 +54,10 @@ pub async fn stream_events(
         None => gateway.get_last_event_id().await?,
         Some(value) => {
             let event_id = value.to_str().ok().and_then(|text| text.parse().ok());
-            event_id.ok_or_else(|| ApiError::Invalid(format!("Last-Event-ID is {value:?}; expected an event's ID")))?
+            let event_id = event_id
+                .ok_or_else(|| ApiError::Invalid(format!("Last-Event-ID is {value:?}; expected an event's ID")))?;
+            gateway.verify_replay(event_id).await?;
+            event_id
         }
     };
     let mut keep_alive = tokio::time::interval(KEEP_ALIVE_INTERVAL);

@@ -258,7 +258,7 @@ async fn waive_gap(
 #[utoipa::path(get, path = "/v1/commands", params(HistoryQuery),
     responses((status = 200, description = "One page", body = HistoryPage)))]
 async fn search_history(State(gateway): State<Gateway>, query: QueryResult<HistoryQuery>) -> Reply<HistoryPage> {
-    gateway.search_history(query?.0).await.map(Json)
+    gateway.search_verified_history(query?.0).await.map(Json)
 }
 
 /// List the aircraft and the gateway's replicas

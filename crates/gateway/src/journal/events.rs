@@ -51,7 +51,7 @@ pub fn store_alert(connection: &Connection, alert: &Alert) -> Result<()> {
     )
 }
 
-fn clamp_integer(value: u64) -> i64 {
+pub fn clamp_integer(value: u64) -> i64 {
     i64::try_from(value).unwrap_or(i64::MAX)
 }
 
@@ -79,16 +79,18 @@ impl JournalView<'_> {
         let (index, condition) = match (query.aircraft, query.kind) {
             (Some(_), _) => ("events_by_aircraft", "aircraft = ?3 AND (?4 ISNULL OR kind = ?4)"),
             (None, Some(_)) => ("events_by_kind", "kind = ?4"),
-            (None, None) => ("events_by_time", "TRUE"),
+            (None, None) => ("events_by_time", "?4 ISNULL"),
         };
-        let sql = format!(
-            "SELECT entry FROM events INDEXED BY {index} WHERE time_unix_us >= ?1 AND time_unix_us < ?2 AND {condition}
-             ORDER BY time_unix_us DESC LIMIT ?5"
-        );
+        let filter = format!("time_unix_us >= ?1 AND time_unix_us < ?2 AND {condition} ORDER BY time_unix_us DESC");
+        let sql = format!("SELECT entry FROM events INDEXED BY {index} WHERE {filter} LIMIT ?5");
         let kind = query.kind.map(|kind| kind as i64);
         let parameters = params![clamp_integer(first_us), clamp_integer(end_us), query.aircraft, kind, limit + 1];
         let mut events: Vec<AircraftEvent> = query_rows(&self.connection, &sql, parameters)?;
         let next = (events.len() > limit as usize).then(|| events[limit as usize - 1].time_unix_us);
+        let lowest_us = events.get(limit as usize).map_or(first_us, |event| event.time_unix_us);
+        let values =
+            [clamp_integer(lowest_us).into(), clamp_integer(end_us).into(), query.aircraft.into(), kind.into()];
+        self.verify_indexes("events", &[index], &filter, &values)?;
         events.truncate(limit as usize);
         Ok(EventPage { events, next })
     }

@@ -67,16 +67,19 @@ impl JournalView<'_> {
             }
         }
 
-        let mut sql = format!(
-            "SELECT entry, order_key FROM commands INDEXED BY {index} WHERE order_key >= ?1 AND order_key < ?2"
-        );
+        let mut filter = String::from("order_key >= ?1 AND order_key < ?2");
+        // The other conditions read the table's columns, and only their own indexes show damage in those.
+        let mut indexes = vec![index];
         let mut values = vec![Value::from(lowest), before.into()];
         for condition in conditions {
             values.push(condition.value);
-            sql += &format!(" AND {}", condition.sql.replace("?V", &format!("?{}", values.len())));
+            indexes.extend((condition.index != index).then_some(condition.index));
+            filter += &format!(" AND {}", condition.sql.replace("?V", &format!("?{}", values.len())));
         }
-        let mut statement = self.connection.prepare_cached(&(sql + " ORDER BY order_key DESC"))?;
-        let mut rows = statement.query(params_from_iter(values))?;
+        filter += " ORDER BY order_key DESC";
+        let sql = format!("SELECT entry, order_key FROM commands INDEXED BY {index} WHERE {filter}");
+        let mut statement = self.connection.prepare_cached(&sql)?;
+        let mut rows = statement.query(params_from_iter(&values))?;
         let mut commands = Vec::new();
         while let Some(row) = rows.next()? {
             let command = Command::from(decode_row::<Entry>(row)?);
@@ -94,6 +97,8 @@ impl JournalView<'_> {
         }
         let has_next =
             self.connection.prepare_cached("SELECT 1 FROM commands WHERE order_key < ?")?.exists([lowest])?;
+        values[0] = if has_next { lowest } else { i64::MIN }.into();
+        self.verify_indexes("commands", &indexes, &filter, &values)?;
         Ok(HistoryPage { commands, next: has_next.then_some(lowest as u64) })
     }
 

@@ -1,5 +1,6 @@
 //! The journal's point queries. Each uses an index, so none slows down as the journal grows.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -9,6 +10,7 @@ use gerrow_record::{CommandAction, CommandId, Process};
 use rusqlite::{Connection, Params, Transaction, params};
 
 use super::checksum::{Damage, decode_row};
+use super::events::clamp_integer;
 use super::transaction::{RECORDED_EVENT_KEY, find_entry};
 use super::{Entry, FILE_NAME, open_connection, query_rows};
 use crate::api::{AircraftEvent, Command, Update, read_unix_time_ms};
@@ -22,6 +24,8 @@ pub struct JournalReader {
 /// It holds a read transaction, which keeps the write-ahead log from being reused, so drop it soon.
 pub struct JournalView<'a> {
     pub(super) connection: Transaction<'a>,
+    /// Whether each search also scans its table, and fails if an index differs from it.
+    pub(super) verifies_indexes: Cell<bool>,
 }
 
 impl JournalReader {
@@ -38,7 +42,7 @@ impl JournalReader {
 
     /// The view shows the last commit before its first query. It fails while another view of this reader exists.
     pub fn begin_read(&self) -> Result<JournalView<'_>> {
-        Ok(JournalView { connection: self.connection.unchecked_transaction()? })
+        Ok(JournalView { connection: self.connection.unchecked_transaction()?, verifies_indexes: Cell::new(false) })
     }
 }
 
@@ -86,6 +90,13 @@ impl JournalView<'_> {
         let mut updates: BTreeMap<_, _> = events.map(|event| (event.event_id, Update::Event(event.into()))).collect();
         updates.extend(commands.map(|command| (command.event_id, Update::Command(command.into()))));
         Ok(updates.into_values().take(limit as usize).collect())
+    }
+
+    /// Verifies the indexes for all pages of [`Self::list_updates`] after `event_id`, if this view verifies indexes.
+    pub fn verify_updates(&self, event_id: u64) -> Result<()> {
+        let (filter, values) = ("event_id > ? ORDER BY event_id", [clamp_integer(event_id).into()]);
+        self.verify_indexes("commands", &["by_event"], filter, &values)?;
+        self.verify_indexes("events", &["events_by_id"], filter, &values)
     }
 
     /// Returns the ID of the latest change or event, or 0.

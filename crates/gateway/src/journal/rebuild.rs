@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::Duration;
 
@@ -41,7 +41,8 @@ pub fn mark_as_damaged(data_directory: &Path, cause: &anyhow::Error) -> Result<(
     Ok(fs::write(data_directory.join(MARKER_FILE_NAME), format!("{cause:#}"))?)
 }
 
-/// Leaves a journal of the current version in `data_directory`, and returns the results of its later checks.
+/// Leaves a journal of the current version in `data_directory`, and returns the results of its checks. A new
+/// file counts as checked.
 pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
     let (path, marker_path) = (data_directory.join(FILE_NAME), data_directory.join(MARKER_FILE_NAME));
     let new_path = path.with_added_extension("new");
@@ -82,7 +83,10 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
     }
     fs::rename(new_path, &path)?;
     File::open(data_directory)?.sync_all()?;
-    start_verification(path, VERIFICATION_INTERVAL)
+    let (sender, results) = mpsc::channel();
+    sender.send(Ok(()))?;
+    start_verification(path, VERIFICATION_INTERVAL, sender)?;
+    Ok(results)
 }
 
 /// The write-ahead log has both names while the database is renamed, so no interruption separates the two.
@@ -145,13 +149,16 @@ fn inspect_file(
     // A backup is in rollback mode, which can't be left while the check reads it.
     connection.pragma_update(None, "journal_mode", "WAL")?;
     verify_chains(&connection, START_CHECK_RECORDS)?;
-    let results = start_verification(path.to_owned(), Duration::ZERO)?;
-    results.recv_timeout(verification_timeout).unwrap_or(Ok(()))?;
+    let (sender, results) = mpsc::channel();
+    start_verification(path.to_owned(), Duration::ZERO, sender.clone())?;
+    if let Ok(result) = results.recv_timeout(verification_timeout) {
+        result?;
+        sender.send(Ok(()))?;
+    }
     Ok(Inspection::Current(results))
 }
 
-fn start_verification(path: PathBuf, first_delay: Duration) -> Result<Receiver<Result<()>>> {
-    let (sender, results) = mpsc::channel();
+fn start_verification(path: PathBuf, first_delay: Duration, sender: Sender<Result<()>>) -> Result<()> {
     thread::Builder::new().name("verification".into()).spawn(move || {
         thread::sleep(first_delay);
         loop {
@@ -162,7 +169,7 @@ fn start_verification(path: PathBuf, first_delay: Duration) -> Result<Receiver<R
             thread::sleep(VERIFICATION_INTERVAL);
         }
     })?;
-    Ok(results)
+    Ok(())
 }
 
 /// Returns the position of a journal that no Raft log has led to.

@@ -1,17 +1,17 @@
-//! The check of the whole file. A row's checksum covers its contents, but not the pages that lead to it.
+//! The checks of the whole file and of one search. A row's checksum covers its contents, but not the pages that lead to it.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use rusqlite::Connection;
 use rusqlite::types::{Value, ValueRef};
+use rusqlite::{Connection, params_from_iter};
 use serde::de::DeserializeOwned;
 
 use super::checksum::{Damage, decode_row};
 use super::raft_log::read_log;
 use super::schema::{INDEXES, TABLES};
 use super::transaction::{COLUMN_NAMES, list_columns};
-use super::{StoredValue, chains, events, open_connection};
+use super::{JournalView, StoredValue, chains, events, open_connection};
 
 /// Checks the structure of every page, and that each index matches its table.
 pub fn verify_pages(connection: &Connection) -> Result<()> {
@@ -34,6 +34,34 @@ pub fn verify_journal(path: &Path) -> Result<()> {
     verify_columns(&transaction, "events", events::COLUMN_NAMES, events::list_columns)?;
     chains::verify_chains(&transaction, u32::MAX)?;
     verify_pages(&transaction)
+}
+
+impl JournalView<'_> {
+    /// Makes each later search of this view scan its table, in a time that grows with the journal.
+    pub fn enable_index_verification(&self) {
+        self.verifies_indexes.set(true);
+    }
+
+    /// If enabled, checks that `filter` selects the same rows through each of `indexes` as in a scan of `table`.
+    pub(super) fn verify_indexes(&self, table: &str, indexes: &[&str], filter: &str, values: &[Value]) -> Result<()> {
+        if !self.verifies_indexes.get() {
+            return Ok(());
+        }
+        let list_row_numbers = |access_path: &str| -> Result<Vec<i64>> {
+            let mut statement =
+                self.connection.prepare(&format!("SELECT number FROM {table} {access_path} WHERE {filter}"))?;
+            let rows = statement.query_map(params_from_iter(values), |row| row.get(0))?;
+            let mut row_numbers = rows.collect::<Result<Vec<_>, _>>()?;
+            row_numbers.sort_unstable();
+            Ok(row_numbers)
+        };
+        let expected = list_row_numbers("NOT INDEXED")?;
+        for index in indexes {
+            let is_consistent = list_row_numbers(&format!("INDEXED BY {index}"))? == expected;
+            ensure!(is_consistent, Damage(format!("the index {index} differs from the table {table}")));
+        }
+        Ok(())
+    }
 }
 
 fn verify_columns<T: DeserializeOwned, const N: usize>(

@@ -2,6 +2,7 @@ mod bounds;
 mod chains;
 mod damage;
 mod events;
+mod indexes;
 mod old_rows;
 mod owner;
 
