@@ -27,6 +27,8 @@ const HEARTBEAT_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
 const CONTACT_TIMEOUT_NS: i64 = 450 * MILLISECOND_NS;
 /// After the ground link's return, every running process has answered a challenge within this time.
 const STABLE_CONTACT_NS: i64 = 1500 * MILLISECOND_NS;
+/// The same for the sum of short contacts, each of which includes [`CONTACT_TIMEOUT_NS`] after the link's failure.
+const INTERMITTENT_CONTACT_NS: i64 = 2 * STABLE_CONTACT_NS;
 /// Bound the memory and the share of the journal that a lying process can take.
 const MAX_PENDING_OBSERVATIONS: usize = 512;
 const OBSERVATION_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
@@ -93,6 +95,36 @@ impl Source {
     }
 }
 
+/// The time with contact since the aircraft was last unreachable. A short dropout of the ground link does not reset it.
+#[derive(Default)]
+struct ContactTotals {
+    /// The time of the previous status, if that had contact.
+    previous_ns: Option<i64>,
+    total_ns: i64,
+    /// For each silent process, `total_ns` when it became silent.
+    silence_starts_ns: [Option<i64>; Process::PEER_COUNT],
+}
+
+impl ContactTotals {
+    fn observe_status(&mut self, status: &AircraftStatus, has_contact: bool, now_ns: i64) {
+        if !has_contact && status.mode == AircraftMode::Unreachable {
+            *self = Self::default();
+        }
+        self.total_ns += self.previous_ns.filter(|_| has_contact).map_or(0, |previous_ns| now_ns - previous_ns);
+        self.previous_ns = has_contact.then_some(now_ns);
+        for process in &status.processes {
+            let start_ns = &mut self.silence_starts_ns[process.process.get_index()];
+            *start_ns = (process.health == Health::Silent).then(|| start_ns.unwrap_or(self.total_ns));
+        }
+    }
+
+    /// Returns whether there is contact, and no dropout explains the silence of any process.
+    fn confirms_silences(&self) -> bool {
+        let latest_start_ns = self.silence_starts_ns.into_iter().flatten().max().unwrap_or(0);
+        self.previous_ns.is_some() && self.total_ns - latest_start_ns >= INTERMITTENT_CONTACT_NS
+    }
+}
+
 pub struct Collector {
     aircraft: u32,
     topology: Topology,
@@ -105,6 +137,7 @@ pub struct Collector {
     /// The changes of reachability and of the gaps that are still to be stored, each with its time.
     status_changes: Vec<(i64, EventKind, Process, String)>,
     contact_since_ns: Option<i64>,
+    contact_totals: ContactTotals,
     /// The monotonic time minus the aircraft's frame time.
     offset_ns: Option<i64>,
 }
@@ -122,6 +155,7 @@ impl Collector {
             is_observing: false,
             status_changes: Vec::new(),
             contact_since_ns: None,
+            contact_totals: ContactTotals::default(),
             offset_ns: None,
         }
     }
@@ -160,17 +194,20 @@ impl Collector {
     /// Returns whether every running process has had the time to be heard.
     pub fn has_stable_contact(&self, now_ns: i64) -> bool {
         self.contact_since_ns.is_some_and(|since_ns| now_ns - since_ns >= STABLE_CONTACT_NS)
+            || self.contact_totals.confirms_silences()
     }
 
     /// For a gateway that has been paused: the heartbeats in its socket are old.
     pub fn reset_contact(&mut self) {
         self.contact_since_ns = None;
+        self.contact_totals = ContactTotals::default();
     }
 
     pub fn observe_status(&mut self, status: &AircraftStatus, now_ns: i64) {
         let has_contact =
             status.processes.iter().flat_map(|process| process.age_ns).any(|age| age < CONTACT_TIMEOUT_NS);
         self.contact_since_ns = has_contact.then(|| self.contact_since_ns.unwrap_or(now_ns));
+        self.contact_totals.observe_status(status, has_contact, now_ns);
         self.offset_ns = status.frame_time_ns.map(|time_ns| now_ns.saturating_sub(time_ns)).or(self.offset_ns);
         if self.status_changes.len() < MAX_PENDING_OBSERVATIONS {
             self.observe_reachability(status, now_ns);

@@ -367,3 +367,24 @@ fn event_is_not_dated_before_any_instant_of_its_frame() {
     let [event] = &fixture.run_frames(200)[..] else { panic!("expected one event") };
     assert_eq!((event.frame, event.time_unix_us), (Some(999), Frame(1000).get_start_ns() as u64 / 1000));
 }
+
+#[test]
+fn silence_on_an_intermittent_link_gets_its_alert_and_events_and_a_dropout_gets_none() {
+    let (mut fixture, mut latch) = (Fixture::new(Topology::ONE_LANE), AlertLatch::new(0, None));
+    let mut events = Vec::new();
+    for cycle_index in 0..20 {
+        // A dropout, the time until a channel's first heartbeat after it, and the rest of the contact.
+        for (frame_count, age_ns, late_process) in [(25, 500_000_000, None), (10, 1, Some(CHANNELS[0])), (35, 1, None)]
+        {
+            let paused_process = (3..12).contains(&cycle_index).then_some(Process::CARGO);
+            fixture.status = create_silent_status(&Vec::from_iter(paused_process.into_iter().chain(late_process)));
+            fixture.status.processes.iter_mut().for_each(|process| process.age_ns = Some(age_ns));
+            events.extend(fixture.run_frames(frame_count));
+            let now_ns = fixture.frame.get_start_ns();
+            latch.observe_status(&fixture.status, fixture.collector.has_stable_contact(now_ns), now_ns as u64 / 1000);
+        }
+    }
+    assert_eq!(latch.take_change().map(|alert| alert.reasons), Some(vec!["actuator:cargo is silent".into()]));
+    let summaries: Vec<_> = events.iter().map(|event| (event.kind, event.process)).collect();
+    assert_eq!(summaries, [(EventKind::Silent, Process::CARGO), (Recovered, Process::CARGO)]);
+}
