@@ -117,6 +117,10 @@ impl Iterator for BlockReader {
             match self.read_in_segment() {
                 Ok(Some(block)) => return Some(block),
                 Ok(None) => {}
+                // It was deleted after the listing. The gap that follows shows whether the size bound did that.
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotFound
+                        && !self.segments[self.segment_index].path.is_symlink() => {}
                 Err(error) => self.report_error(self.segment_index, &format!("can't be read: {error}")),
             }
             self.segment_index += 1;

@@ -222,13 +222,15 @@ impl Segment {
         Ok(())
     }
 
-    /// Turns the segment into the marker of its deletion. One that can't be deleted only stays readable.
+    /// Replaces the segment with the marker of its deletion. One that can't be deleted only stays readable.
     fn expire_file(&self) {
-        let marker_path = self.get_path(SeriesFile::Expired);
-        if fs::rename(self.get_path(SeriesFile::Segment), &marker_path)
-            .and_then(|()| File::create(&marker_path))
-            .is_ok()
-        {
+        let (segment_path, marker_path) = (self.get_path(SeriesFile::Segment), self.get_path(SeriesFile::Expired));
+        let result = match File::create(&marker_path) {
+            Ok(_) => fs::remove_file(segment_path),
+            // A full disk may have no inode for the marker. Reusing the segment's truncates it for an open reader.
+            Err(_) => fs::rename(segment_path, &marker_path).and_then(|()| File::create(&marker_path).map(drop)),
+        };
+        if result.is_ok() {
             let _ = fs::remove_file(self.directory.get_path(SeriesFile::Expired, self.number.wrapping_sub(1)));
         }
     }

@@ -96,6 +96,29 @@ fn size_bound_deletes_the_oldest_segments_and_marks_the_gap() {
 }
 
 #[test]
+fn segments_that_the_size_bound_deletes_during_a_read_are_no_damage() {
+    let directory = tempdir().unwrap();
+    create_manifest().write_file(directory.path()).unwrap();
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, 400_000).unwrap();
+    write_samples(&mut writer, 0..1000, 0);
+    let record = Record::open_directories(&[directory.path()]).unwrap();
+    let mut events = record.read_aircraft(0);
+    events.find(|event| matches!(event.timed.event, Event::Sample { .. })).unwrap();
+    let (third_segment, mut block_index) = (list_segments(directory.path()).remove(2), 1000);
+    while third_segment.exists() {
+        write_samples(&mut writer, block_index..block_index + 1, 0);
+        block_index += 1;
+    }
+    let first_cause = events.find_map(|event| match event.timed.event {
+        Event::Unrecorded { cause, phase: FaultPhase::Start } => Some(cause),
+        _ => None,
+    });
+    assert_eq!(first_cause, Some(GapCause::SizeBound));
+    events.by_ref().for_each(drop);
+    assert_eq!(events.list_file_errors(), Vec::<String>::new());
+}
+
+#[test]
 fn deleted_segment_is_damage() {
     for index in [0, 2] {
         let directory = create_record(500, 40_000);
