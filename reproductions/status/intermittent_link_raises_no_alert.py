@@ -24,7 +24,11 @@ def test_alert_on_intermittent_link(binary: str) -> str | None:
         fleet.start_hosts()
         fleet.wait_until_healthy()
         time.sleep(3)
-        host, pid, statuses = fleet.gateway_hosts[0], fleet.find_processes("actuator:fuel")[0][1], []
+        host, pid, statuses = (
+            fleet.gateway_hosts[0],
+            fleet.find_processes("actuator:fuel")[0][1],
+            [],
+        )
         for index in range(15):
             if index in (1, 12):
                 os.kill(pid, signal.SIGSTOP if index == 1 else signal.SIGCONT)
