@@ -27,6 +27,10 @@ Each of these has a test in which a corrupted flight must fail. None made the pr
 The expected failure for the second effect was wrong: its flight was the correct one of `test_p2_effect_whose_event_a_kill_destroyed_needs_another_witness`, with the opposite assertion.
 `test_p2_repeated_effect_does_not_pass_under_the_id_of_a_later_delivery` replaces it, and has both flights.
 
+**The safe output could begin after 160 ms, where 120 are due.** The limit is 145 ms: the timer's 125 ms and one tick. A first try of that failed a fleet of `restarts` with 148 ms, in a stall of 14 ms that the device
+process recorded only at its next tick. We took that to need a new format. But a stall is one interval that ends at its event, so the checker subtracts the part before the safe output. The last outage of a record
+keeps 160 ms, since a kill can destroy that event. The tests are `p5_safe_output_after_146_ms_without_a_stall_is_late` and `p5_stall_that_is_recorded_after_the_safe_output_excuses_only_its_earlier_part`.
+
 ## What can't go
 
 In each case a correct flight leaves the same evidence, or the answer is the only true one.
@@ -48,14 +52,10 @@ In each case a correct flight leaves the same evidence, or the answer is the onl
 
 ## Open
 
-- **The safe output may begin after 160 ms, where 120 are due.** We tried 145 ms: the timer's 125 ms and one tick. A fleet of `restarts` then failed with 148 ms, in a stall of 14 ms that
-  the device process recorded only at its next tick, 8 ms after the safe output. The derivation had missed that, and the limit is 160 ms again. It can be narrowed once a stall is recorded before the event that it delays.
+- **Votes that differ while two versions of a setpoint are live** (`count_hidden_inputs`). A vote's event lacks the version, so the promise check passes diverged states with equal outputs in that frame.
+  A fix needs that field, and so a new version of the record. It was not attempted.
+- **A stall that the device process caused itself** is subtracted from a late safe output. The promise check's `P5.safe_output` subtracts nothing. CPU time in the event would not separate the two causes:
+  a blocking call uses none, and a kernel without steal accounting charges a stolen core to the thread. Nor does the runner's probe, since another process can preempt the devices alone.
 
-These two need a new field in the record, and were not attempted.
-
-- **Votes that differ while two versions of a setpoint are live** (`count_hidden_inputs`). A vote's event lacks the version, so diverged states with equal outputs pass in that frame.
-- **A stall that the device process caused itself** is subtracted from a late safe output, since its event has no CPU time. The promise check's `P5.safe_output` subtracts nothing.
-
-The expected failures are `p5_safe_output_after_146_ms_without_a_stall_is_late`, `test_p1_divergent_digest_is_reported_beside_a_version_that_no_channel_received` and
-`p5_safe_output_behind_a_stall_of_only_its_own_process_is_late`. The record lacks what separates each from a correct flight, so removing an excuse alone would give false violations,
-also in the records of earlier releases. Each fix needs a new version of the format, and its test then needs the new field.
+The expected failures are `test_p1_divergent_digest_is_reported_beside_a_version_that_no_channel_received` and `p5_safe_output_behind_a_stall_of_only_its_own_process_is_late`. The record lacks what
+separates each from a correct flight, so removing an excuse alone would give false violations, also in the records of earlier releases.

@@ -273,7 +273,7 @@ impl AircraftChecker {
             Event::Unrecorded { phase: FaultPhase::Start, .. } => {
                 self.undecided_span = Some(self.surface_horizon_ns.saturating_add(1)..=moment.aligned_ns);
             }
-            Event::Stall { duration_us } => safe_state.add_stall(duration_us),
+            Event::Stall { duration_us } => safe_state.add_stall(duration_us, moment),
             _ => {}
         }
     }

@@ -16,7 +16,9 @@ use crate::moment::{MAX_ALIGNMENT_ERROR_NS, Moment};
 pub const SAFE_STATE_MISS_COUNT: u64 = 5;
 /// From the boundary of the last output's frame to the safe output.
 const TIMEOUT_NS: i64 = (SAFE_STATE_MISS_COUNT as i64 + 1) * FRAME_NS;
-/// A device process polls its timer twice a frame, and records no stall below a frame.
+/// The timer allows a quarter of a frame of jitter, and its next tick comes within a frame of running time.
+const MAX_TICK_DELAY_NS: i64 = FRAME_NS / 4 + FRAME_NS;
+/// Applies at the end of a record, which can lack the stall that was in progress.
 const MAX_TIMER_DELAY_NS: i64 = 2 * FRAME_NS;
 
 #[derive(Clone, Copy)]
@@ -77,8 +79,14 @@ impl SafeState {
         self.change_count += 1;
     }
 
-    pub fn add_stall(&mut self, duration_us: u64) {
-        self.stalled_ns = self.stalled_ns.saturating_add_unsigned(duration_us.saturating_mul(1000));
+    /// A stall is recorded at its `end`, so the changes inside it precede its event.
+    pub fn add_stall(&mut self, duration_us: u64, end: Moment) {
+        let duration_ns = i64::try_from(duration_us.saturating_mul(1000)).unwrap_or(i64::MAX);
+        for (_, stamp) in self.changes.iter_mut().rev().take_while(|(_, stamp)| stamp.stalled_ns == self.stalled_ns) {
+            let later_ns = end.measure_since_ns(stamp.moment).unwrap_or(duration_ns).clamp(0, duration_ns);
+            stamp.stalled_ns = stamp.stalled_ns.saturating_add(duration_ns - later_ns);
+        }
+        self.stalled_ns = self.stalled_ns.saturating_add(duration_ns);
     }
 
     pub fn mark_interruption(&mut self) {
@@ -117,7 +125,7 @@ impl SafeState {
             Some(stamp) => self.changes.iter().take_while(|(_, own)| own.change_count < stamp.change_count).count(),
             None => self.count_earlier_changes(missed.end, output.moment),
         };
-        let outage = self.judge_changes(context, missed, count, output.stamp);
+        let outage = self.judge_changes(context, missed, count, output.stamp, MAX_TICK_DELAY_NS);
         self.last_output = Some(output);
         outage
     }
@@ -126,12 +134,13 @@ impl SafeState {
     pub fn judge_remainder(&mut self, context: &mut Context, missed: Range<Frame>, end: Option<Moment>) -> Outage {
         let end = end.map(|moment| self.create_stamp(moment));
         let is_due = self.last_output.zip(end).is_some_and(|(last, end)| match last.stamp {
-            Some(stamp) => is_overdue(context, stamp, end),
+            Some(stamp) => is_overdue(context, stamp, end, MAX_TIMER_DELAY_NS),
             None => end.moment.aligned_ns.saturating_sub(last.get_boundary_ns()) > TIMEOUT_NS + MAX_TIMER_DELAY_NS,
         });
         let has_entry = self.changes.iter().any(|(change, _)| matches!(change, Change::Entry { .. }));
         self.is_interrupted |= !is_due && !has_entry;
-        self.judge_changes(context, missed, self.changes.len(), end.filter(|_| context.has_surface_events()))
+        let end = end.filter(|_| context.has_surface_events());
+        self.judge_changes(context, missed, self.changes.len(), end, MAX_TIMER_DELAY_NS)
     }
 
     /// Without the surface's own event for the output of `frame`, frame numbers order the changes. They can step back.
@@ -155,6 +164,7 @@ impl SafeState {
         missed: Range<Frame>,
         count: usize,
         end: Option<Stamp>,
+        max_delay_ns: i64,
     ) -> Outage {
         let (mut entry, mut epochs, was_following) = (None, Vec::new(), self.is_following);
         for (change, stamp) in self.changes.drain(..count) {
@@ -176,7 +186,7 @@ impl SafeState {
                 {
                     report_entry(context, missed.clone(), entry_frame);
                 } else if let Some(entry) = entry {
-                    entry.judge_time(context, last, stamp);
+                    entry.judge_time(context, last, stamp, max_delay_ns);
                 }
                 Some(entry.is_some() || has_restarted)
             }
@@ -204,7 +214,7 @@ struct Entry {
 
 impl Entry {
     /// The surface computes `frame` from its last output, so only the clocks show when it really timed out.
-    fn judge_time(self, context: &mut Context, last: Movement, last_stamp: Stamp) {
+    fn judge_time(self, context: &mut Context, last: Movement, last_stamp: Stamp, max_delay_ns: i64) {
         let elapsed_ns = self.stamp.moment.aligned_ns.saturating_sub(last.get_boundary_ns());
         // The hosts are aligned to about a frame each, and the boundary is that of a lane's clock.
         let is_exact = last.moment.clock == self.stamp.moment.clock;
@@ -214,7 +224,7 @@ impl Entry {
             elapsed_ns >= TIMEOUT_NS - tolerance_ns || running_ns >= TIMEOUT_NS || self.last_applied >= self.frame;
         let (relation, time_ns) = match is_due {
             false => ("only", elapsed_ns),
-            true if is_overdue(context, last_stamp, self.stamp) => ("as late as", running_ns),
+            true if is_overdue(context, last_stamp, self.stamp, max_delay_ns) => ("as late as", running_ns),
             true => return,
         };
         let (time_ms, expected_ms) = (time_ns / 1_000_000, TIMEOUT_NS / 1_000_000);
@@ -224,8 +234,8 @@ impl Entry {
     }
 }
 
-fn is_overdue(context: &Context, last_output: Stamp, now: Stamp) -> bool {
-    let delay_ns = if context.kind == FlightKind::Sim { SYNC_TOLERANCE_NS } else { MAX_TIMER_DELAY_NS };
+fn is_overdue(context: &Context, last_output: Stamp, now: Stamp, max_delay_ns: i64) -> bool {
+    let delay_ns = if context.kind == FlightKind::Sim { SYNC_TOLERANCE_NS } else { max_delay_ns };
     now.measure_running_ns(last_output).is_some_and(|running_ns| running_ns > TIMEOUT_NS + delay_ns)
 }
 

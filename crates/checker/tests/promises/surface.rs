@@ -182,11 +182,20 @@ fn create_late_safe_output(time_ns: i64) -> Flight {
     flight
 }
 
-/// An expected failure (journal/bug-110-checkers-excuses.md).
 #[test]
-#[should_panic(expected = "P5 held")]
 fn p5_safe_output_after_146_ms_without_a_stall_is_late() {
-    assert!(!create_late_safe_output(get_time_ns(1206, 7001)).check_events().verdicts[&P5].held, "P5 held");
+    create_late_safe_output(get_time_ns(1206, 7001)).assert_violation(P5, "as late as 146 ms");
+}
+
+#[test]
+fn p5_stall_that_is_recorded_after_the_safe_output_excuses_only_its_earlier_part() {
+    let create_flight = |duration_us| {
+        let mut flight = create_late_safe_output(get_time_ns(1206, 9001));
+        flight.add_event(AIRFRAME, 1206, 17_001, Event::Stall { duration_us });
+        flight
+    };
+    create_flight(14_000).assert_clean();
+    create_flight(9000).assert_violation(P5, "as late as 147 ms");
 }
 
 /// An expected failure (journal/bug-110-checkers-excuses.md). The runner's probe saw no stall of the host.
