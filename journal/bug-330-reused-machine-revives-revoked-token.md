@@ -1,7 +1,16 @@
-# Bug 330: reused machine revives revoked token
+# Bug 330: a machine brought one gateway's revoked operator into another
 
-**Found by** a model that tested the operator's tools. This bug is **open**, and has a fix left to try. Script: `reused_machine_revives_revoked_token`.
+**Found by** a model that tested the operator's tools. A machine left gateway 0, an operator was revoked there, and the machine joined gateway 1.
+The revoked token then released cargo through gateway 1.
 
-**How it shows.** A machine that has left one gateway joins another, with its old token file. A revoked token commands there.
+**Cause.** A token file names no gateway, so the new replicas merged the one that the machine had kept.
 
-**Cause,** by reading. The old file is never retired, and merges into the new group.
+**Fix.** A host records its gateways' indexes in `gateways.toml`. At its first start under a layout in which it runs only other gateways, it removes the operators from its token file, and keeps a copy.
+The file and its revocations stay, so a gateway on loopback is not opened to everyone. The output of `move-data` is exempt. For a directory of an earlier release, its journals stand in for the record.
+
+**Rejected by reading.** A first version moved `tokens.json` away together with the host's last journal. That missed a machine whose `data/` was deleted or replaced by `move-data`, one that an earlier release
+had freed, and any other `token_file`.
+
+**Test.** `host_carries_no_operator_from_a_gateway_that_it_has_left`. Script: `reused_machine_revives_revoked_token`.
+
+**Cost.** An operator who is added to such a file before that start is removed too. If the file can't be read or rewritten, that start fails and names it.

@@ -1,7 +1,9 @@
-# Bug 332: revoke after move exits zero
+# Bug 332: `token revoke` exited with 0 on a machine that had not run since `move-data`
 
-**Found by** a model that tested the operator's tools. This bug is **open**, and has a fix left to try. Script: `revoke_after_move_exits_zero`.
+**Found by** a model that tested the operator's tools. The other two replicas went on accepting the token.
 
-**How it shows.** `token revoke` runs after `move-data`, on a replica that has not started. It exits with 0, and the token still commands.
+**Cause.** `move-data` created the token file with the marker of a file that has had no replica.
 
-**Cause,** by reading. `move-data` doesn't mark the file as replicated.
+**Fix.** It marks the file of each replicated gateway's machine as replicated, so `revoke` exits with 3 while that replica is down.
+
+**Test.** `revocation_in_a_moved_file_is_confirmed_only_for_a_single_gateway`. Script: `revoke_after_move_exits_zero`.

@@ -59,6 +59,19 @@ def test_issue_time_is_the_gateways_and_only_the_first_attempt_calls_the_id_new(
     assert bodies == [bodies[0] | {"is_new_id": True}, bodies[0] | {"is_new_id": False}]
 
 
+def test_issue_time_ignores_a_replica_without_the_common_clock(fleet, page):
+    def reply_with_own_clock(route):
+        route.fulfill(json=route.fetch().json() | {"time_unix_ms": 1000, "clock_error": "no majority"})
+
+    open_aircraft(page, fleet.url)
+    page.route("**/v1/gateway", reply_with_own_clock)
+    for _ in range(3):
+        page.wait_for_event("response", lambda response: response.url.endswith("/v1/gateway"))
+    enter_text(page, "Heading (°)", "95")
+    expect(page.locator(".submissions .badge")).to_have_text("executed")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 @pytest.mark.parametrize("browser_profile", ["chromium en-US", "firefox de-DE"])
 def test_console_works_under_a_path_of_a_tls_proxy(protected_fleet, page, tmp_path):
     with run_proxy(tmp_path / "proxy", protected_fleet.url, use_tls=True, path_prefix="/gerrow") as proxy:

@@ -1,7 +1,8 @@
 """A replica with a full disk advertises log entries that it holds only in memory, which blocks every election.
 
 Steps: Post a release to its paused actuator. Fill the leader's disk, and kill both followers. Resume the actuator, so
-that the leader appends the outcome, and restart the followers. A leader without a majority takes no new request.
+that the leader appends the outcome, and restart the followers.
+With --submission, no actuator is paused, and the leader appends a command that is posted after the kill.
 Got: The two healthy replicas elect no leader and execute no command for 30 s. They recover when the third is killed.
 Expected: A command executes within 30 s. docs/gateway.md: "A replica answers 503, and the other two go on."
 Needs: unshare, ip, and root or unprivileged user namespaces.
@@ -10,6 +11,7 @@ Needs: unshare, ip, and root or unprivileged user namespaces.
 import itertools
 import os
 import signal
+import sys
 
 from deployment import Deployment, read_metric, require_setup, send_request, submit_command
 from fault_injection import enter_private_namespaces, fill_filesystem, mount_tmpfs
@@ -26,12 +28,17 @@ def reproduce_fault(binary: str) -> str | None:
         fleet.wait_for_steady_state()
         leader, followers = fleet.get_replica_roles()
         actuator_pid = fleet.get_pid(fleet.onboard_hosts[0], "actuator:cargo")
-        os.kill(actuator_pid, signal.SIGSTOP)
-        body = {"id": "during", "action": "release-cargo", "ttl_ms": 10000}
-        send_request(leader, "POST", "/v1/aircraft/0/commands?wait_ms=200", body)
+        if "--submission" not in sys.argv:
+            os.kill(actuator_pid, signal.SIGSTOP)
+            body = {"id": "during", "action": "release-cargo", "ttl_ms": 10000}
+            send_request(leader, "POST", "/v1/aircraft/0/commands?wait_ms=200", body)
         fill_filesystem(fleet.get_gateway_directory(leader))
         fleet.stop_hosts(*followers)
-        os.kill(actuator_pid, signal.SIGCONT)
+        if "--submission" in sys.argv:
+            body = {"id": "turn", "action": "set-heading", "value": 90}
+            send_request(leader, "POST", "/v1/aircraft/0/commands", body, timeout_s=0.5)
+        else:
+            os.kill(actuator_pid, signal.SIGCONT)
         require_setup(
             wait_until(lambda: read_metric(leader, "journal_failing"), 0.5, 0.05),
             "the leader does not report journal_failing = 1 with a full disk",

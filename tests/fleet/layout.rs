@@ -185,3 +185,19 @@ fn gateway_gets_the_operators_and_revocations_of_each_gateway_whose_aircraft_it_
         }
     }
 }
+
+#[test]
+fn revocation_in_a_moved_file_is_confirmed_only_for_a_single_gateway() {
+    for (new_hosts, expected_code) in [("['b']", 0), ("['b', 'c', 'd']", 3)] {
+        let root = tempdir().unwrap();
+        let directory = root.path();
+        for (number, hosts) in ["['a']", new_hosts].into_iter().enumerate() {
+            let text = format!("version = 2\naircraft = 1\nhosts = ['a', 'b', 'c', 'd']\n[[gateway]]\nhosts = {hosts}");
+            fs::write(directory.join("fleet.toml"), text).unwrap();
+            run_gerrow(directory, &format!("keygen fleet.toml --output-directory keys-{number}"), 0);
+        }
+        run_gerrow(directory, "token add former --rights view --token-file old/a/tokens.json", 0);
+        run_gerrow(directory, "move-data fleet.toml old --output-directory new --allow-missing", 0);
+        run_gerrow(directory, "token revoke former --token-file new/b/tokens.json", expected_code);
+    }
+}

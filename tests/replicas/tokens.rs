@@ -86,7 +86,7 @@ fn restored_backup_revives_no_revoked_token() {
 
 #[test]
 fn stale_token_file_vouches_for_nobody_after_a_restore_until_a_second_file_is_merged() {
-    let mut group = Group::prepare_files(41);
+    let mut group = Group::prepare_files(31);
     group.start_hosts(0..4);
     let token = group.add_operator(0, "former");
     let paths = [0, 1, 2].map(|index| group.directory.path().join(&group.hosts[index]).join("tokens.json"));
@@ -113,4 +113,16 @@ fn stale_token_file_vouches_for_nobody_after_a_restore_until_a_second_file_is_me
     });
     set_mode(1, 0o600);
     assert!(!group.is_token_accepted(2, &token));
+}
+
+#[test]
+fn leader_refuses_an_anonymous_submission_once_a_follower_has_added_the_first_token() {
+    let mut group = Group::prepare_files(28);
+    group.start_hosts(0..4);
+    let [leader, follower, _] = group.find_roles();
+    let command = group.release_cargo(leader, "before");
+    group.add_operator(follower, "day");
+    let result = group.submit_release(leader, "after");
+    assert!(matches!(result, Err(ClientError::Status { status: 401 | 503, .. })), "{result:?}");
+    group.assert_executions(&[command]);
 }

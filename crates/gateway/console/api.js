@@ -6,7 +6,7 @@ import { sendRequest } from "./connection.js";
  * @typedef {{name: string, rights: "view" | "command" | "hazardous"}} Operator
  * @typedef {{min: number, max: number}} ValueRange
  * @typedef {{name: string, range: ValueRange | null}} Action
- * @typedef {{time_unix_ms: number, replicas: string[], actions: Action[]}} GatewayDescription
+ * @typedef {{time_unix_ms: number, clock_error?: string, replicas: string[], actions: Action[]}} GatewayDescription
  * @typedef {{name: string, lane?: number | null, pid: number | null, health: string, active: boolean}} Process
  * @typedef {{
  *   number: number, mode: string, alert: "none" | "warning" | "critical", alert_reasons: string[],

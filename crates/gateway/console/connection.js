@@ -103,12 +103,16 @@ export async function sendRequest(method, path, createBody) {
 export async function refreshGateway() {
   /** @type {import("./api.js").GatewayDescription} */
   const gateway = await sendRequest("GET", "gateway");
-  // The reply's delay makes the estimate early, never late, so it cannot extend a command's time to live.
-  clockOffsetMs = gateway.time_unix_ms - performance.now();
   actions = gateway.actions;
   const urls = gateway.replicas.map((url) => new URL(url).href);
   // Behind a proxy, the choice of a replica is the proxy's, and the token must not bypass its TLS.
   replicaUrls = urls.includes(PAGE_URL) ? urls : [PAGE_URL];
+  if (gateway.clock_error) {
+    currentUrl = replicaUrls[(replicaUrls.indexOf(currentUrl) + 1) % replicaUrls.length];
+    throw new RequestError(503, gateway.clock_error);
+  }
+  // The reply's delay makes the estimate early, never late, so it cannot extend a command's time to live.
+  clockOffsetMs = gateway.time_unix_ms - performance.now();
 }
 
 export function getGatewayTimeMs() {

@@ -249,6 +249,9 @@ pub struct HistoryPage {
 pub struct GatewayInfo {
     /// The clock of `issued_at_ms`.
     pub time_unix_ms: u64,
+    /// Why this replica does not know the replicas' common clock yet. If it is present, take the time from another replica.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_error: Option<String>,
     /// The URL of each replica of this gateway.
     pub replicas: Vec<String>,
     /// As in `/v1/aircraft`. This reply needs no majority.

@@ -75,6 +75,8 @@ pub enum Operation {
         aircraft: u32,
         submission: Submission,
         operator: String,
+        /// Whether the driver must refuse it if the replicas require a token.
+        needs_token_check: bool,
     },
     Cancel {
         id: CommandId,

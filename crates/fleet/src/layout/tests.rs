@@ -393,6 +393,59 @@ fn files_of_the_previous_release_stay_valid() {
     assert!(history.add_layout(&Fleet { aircraft_count: 2, ..fleet }).unwrap());
 }
 
+#[test]
+fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
+    use gerrow_gateway::operators::{Operator, Rights, TokenFile};
+    // Host 0 is a replica of gateway 0, of none, or of gateway 1.
+    let [first, idle, second] = [("h0", "h6"), ("h5", "h6"), ("h5", "h0")].map(|(first, second)| {
+        let tables =
+            format!("[[gateway]]\nhosts = ['h1', 'h2', '{first}']\n[[gateway]]\nhosts = ['h3', 'h4', '{second}']");
+        parse_fleet(2, 0..7, &tables)
+    });
+    let keep_files: fn(&Path) = |_| ();
+    let delete_data = |directory: &Path| fs::remove_dir_all(directory.join("data")).unwrap();
+    let delete_record = |directory: &Path| fs::remove_file(directory.join("gateways.toml")).unwrap();
+    let install_move = |directory: &Path| {
+        let mut marker = Marker::read_file(directory).unwrap();
+        (marker.is_moved_in, marker.layout_id) = (true, None);
+        marker.write_file(directory).unwrap();
+    };
+    for (name, fleets, prepare_last_start, expected_count) in [
+        ("it stays", &[&first, &first][..], keep_files, 1),
+        ("it stays, and has lost its data", &[&first, &first], delete_data, 1),
+        ("it joins its first gateway", &[&idle, &second], keep_files, 1),
+        ("move-data wrote the file", &[&first, &second], install_move, 1),
+        ("it changes gateways", &[&first, &second], keep_files, 0),
+        ("it flies without one in between", &[&first, &idle, &second], keep_files, 0),
+        ("its data is deleted", &[&first, &second], delete_data, 0),
+        ("an earlier release ran the gateway", &[&first, &second], delete_record, 0),
+        ("an earlier release left it", &[&first, &idle, &second], delete_record, 0),
+    ] {
+        let directory = create_flown_directory(fleets[0], 0);
+        let (path, operator) =
+            (directory.path().join("tokens.json"), Operator { name: "day".into(), rights: Rights::View });
+        TokenFile::update_file(&path, |tokens| tokens.add_operator(operator)).unwrap();
+        for count in 1..=fleets.len() {
+            if count == fleets.len() {
+                prepare_last_start(directory.path());
+            }
+            let mut config = create_config(fleets[count - 1], 0, &directory);
+            config.keys.generation = Some(create_history(&fleets[..count]).0.compute_generation());
+            let inspection = inspect_directory(&config).unwrap();
+            inspection.retire_tokens(&config).and_then(|()| inspection.retire_surplus(&config)).unwrap();
+            inspection.marker.write_file(directory.path()).unwrap();
+        }
+        let count_operators =
+            |path: &Path| TokenFile::read_file(path).unwrap().map(|file| file.iter_operators().count());
+        assert_eq!(count_operators(&path), Some(expected_count), "{name}");
+        assert_eq!(
+            count_operators(&path.with_added_extension("retired-1")),
+            (expected_count == 0).then_some(1),
+            "{name}"
+        );
+    }
+}
+
 /// An expected failure (journal/bug-173-first-change-after-upgrade.md).
 #[test]
 #[should_panic(expected = "the blank hosts wait")]

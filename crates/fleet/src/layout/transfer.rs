@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use gerrow_airframe::read_checkpoint_rank;
-use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile};
+use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile, mark_as_replicated};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::Process;
 use gerrow_runtime::Storage;
@@ -98,6 +98,14 @@ pub fn transfer_data(
                 merged.include_tokens(tokens);
                 Ok(())
             })?;
+        }
+    }
+    // The other replicas may run before this host does, so `gerrow token revoke` must not take its file for the only one.
+    let replicated_gateways = fleet.gateways.iter().filter(|gateway| gateway.host_indexes.len() > 1);
+    for &host_index in BTreeSet::from_iter(replicated_gateways.flat_map(|gateway| &gateway.host_indexes)) {
+        let path = output.path().join(&fleet.hosts[host_index]).join(TOKEN_FILE_NAME);
+        if path.try_exists()? {
+            mark_as_replicated(&path).with_context(|| format!("cannot mark {} as replicated", path.display()))?;
         }
     }
     // The output appears only when it is complete.

@@ -14,6 +14,7 @@ use gerrow_runtime::files::{create_directory_durably, find_unused_path};
 
 use super::log::log_warning;
 use super::readiness::Readiness;
+use super::token_retirement::{record_gateways, retire_foreign_operators};
 use super::{SupervisorConfig, get_data_root};
 use crate::layout::{Marker, Memory, Status, Store, format_list, get_retired_root};
 use crate::{AddressBook, Fleet, ProcessId};
@@ -48,6 +49,7 @@ pub fn admit_host(
         }
         marker.set_complete();
     }
+    inspection.retire_tokens(config)?;
     let directory = config.directory.clone();
     // A full disk must not keep the aircraft from flying; the next start checks the directory again.
     let write_marker = move |marker: &Marker| {
@@ -233,6 +235,18 @@ fn format_hosts(fleet: &Fleet, host_indexes: impl IntoIterator<Item = usize>) ->
 }
 
 impl Inspection {
+    /// Acts only at the first start under a layout, and not on the token file that `gerrow move-data` has written for it.
+    pub fn retire_tokens(&self, config: &SupervisorConfig) -> Result<()> {
+        let is_arranged = |stored: &Marker| {
+            stored.layout_id.as_ref().map_or(stored.is_moved_in, |id| Some(id) == self.marker.layout_id.as_ref())
+        };
+        if !self.stored_marker.as_ref().is_some_and(is_arranged) {
+            retire_foreign_operators(config)?;
+        }
+        record_gateways(config).unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")));
+        Ok(())
+    }
+
     /// Moves each surplus copy out of the way, where no later layout can take it for a current one. Both controllers' logs
     /// have the same contents, so a host whose controller has changed its number keeps using its log.
     pub fn retire_surplus(&self, config: &SupervisorConfig) -> Result<()> {

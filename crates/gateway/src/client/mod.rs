@@ -89,14 +89,19 @@ impl Client {
         }
     }
 
-    /// Returns the gateway's Unix time at `instant`, or an earlier one, and learns the other replicas' URLs.
+    /// Returns the gateway's Unix time at `instant`, or an earlier one, and learns the other replicas' URLs. A replica
+    /// without the common clock gives status 503, and the next call asks another.
     pub fn fetch_gateway_time_ms(&self, instant: Instant) -> Result<u64, ClientError> {
-        let GatewayInfo { time_unix_ms, replicas, .. } = self.fetch_json("/v1/gateway")?;
+        let GatewayInfo { time_unix_ms, clock_error, replicas, .. } = self.fetch_json("/v1/gateway")?;
         let mut urls = self.lock_urls();
         let (known, unknown): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|url| urls.contains(url));
         // A client that uses a TLS proxy or a tunnel must not send its token around it.
         if !known.is_empty() {
             urls.extend(unknown);
+        }
+        if let Some(message) = clock_error {
+            urls.rotate_left(1);
+            return Err(ClientError::Status { status: StatusCode::SERVICE_UNAVAILABLE.as_u16(), message });
         }
         Ok(time_unix_ms.saturating_sub(instant.elapsed().as_millis() as u64))
     }
@@ -242,13 +247,17 @@ mod tests {
 
     /// Returns the address of a server that answers each request after `delay`.
     fn start_server(delay: Duration) -> SocketAddr {
+        start_server_with_reply(delay, "HTTP/1.1 204 No Content\r\n\r\n".into())
+    }
+
+    fn start_server_with_reply(delay: Duration, reply: String) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         std::thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {
                 BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
                 std::thread::sleep(delay);
-                let _ = stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n");
+                let _ = stream.write_all(reply.as_bytes());
             }
         });
         address
@@ -271,5 +280,19 @@ mod tests {
     fn slow_replica_is_used_when_the_last_is_down() {
         let slow = start_server(FAILOVER_TIMEOUT + Duration::from_millis(200));
         Client::new(&format!("{slow},{}", find_closed_address()), None).fetch_json::<()>("/").unwrap();
+    }
+
+    #[test]
+    fn time_comes_only_from_a_replica_with_the_common_clock() {
+        let [isolated, connected] = [(100_000, Some("no majority")), (900_000, None)].map(|(time_ms, error)| {
+            let body =
+                serde_json::json!({"time_unix_ms": time_ms, "clock_error": error, "replicas": [], "actions": []});
+            start_server_with_reply(Duration::ZERO, format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}"))
+        });
+        let client = Client::new(&isolated.to_string(), None);
+        assert!(client.fetch_gateway_time_ms(Instant::now()).unwrap_err().is_indeterminate());
+        let client = Client::new(&format!("{isolated},{connected}"), None);
+        let time_ms = (0..2).find_map(|_| client.fetch_gateway_time_ms(Instant::now()).ok());
+        assert!(time_ms > Some(100_000), "{time_ms:?}");
     }
 }

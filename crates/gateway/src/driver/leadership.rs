@@ -13,6 +13,7 @@ use super::routes::RouteTable;
 use super::{Committer, Driver, Slot, UplinkNode};
 use crate::api::read_unix_time_ms;
 use crate::events::{AlertLatch, Collector, ReplicaReporter};
+use crate::operators;
 use crate::replication::get_epoch;
 
 /// P3: the state machine takes the two clocks' readings for one instant. The wall clock is read last, so that a delay
@@ -35,6 +36,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         let Some(term) = term else { return Ok(()) };
         let is_replicated = self.effects.group.is_replicated();
         let view = self.reader.begin_read()?;
+        self.requires_token = is_replicated && view.find_value(operators::VALUE_KEY)?.is_some();
         let generation = is_replicated.then_some(get_epoch(term));
         let envelope = Some((self.gateway.get_law().envelope, self.gateway.get_law().initial_setpoints));
         let report_progress = || watchdog::begin_work(read_monotonic_ns());

@@ -165,6 +165,8 @@ pub struct Driver<'a, N> {
     replica_reporter: ReplicaReporter,
     write_failure: Option<String>,
     recorded_event_id: u64,
+    /// Whether the replicas' tokens are in the journal, or in an edit of this term.
+    requires_token: bool,
 }
 
 impl<'a, N: UplinkNode> Driver<'a, N> {
@@ -197,6 +199,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             replica_reporter: ReplicaReporter::default(),
             write_failure: None,
             recorded_event_id: 0,
+            requires_token: false,
         }
     }
 

@@ -14,6 +14,7 @@ use super::{Driver, Effects, UplinkNode};
 use crate::api::{ApiError, Command, read_unix_time_ms};
 use crate::inbox::{Operation, Reply, Request, Target};
 use crate::journal::{Applied, Change, Committed, ValueEdit};
+use crate::operators;
 
 pub enum Progress {
     Done(Box<Command>),
@@ -55,7 +56,13 @@ impl<N: UplinkNode> Driver<'_, N> {
         has_written: bool,
         may_hold: bool,
     ) -> Result<Progress, ApiError> {
+        if let Operation::Edit(ValueEdit::CompareAndSwap { value, .. }) = operation {
+            self.requires_token |= value.key == operators::VALUE_KEY;
+        }
         let (id, target) = match operation {
+            Operation::Submit { needs_token_check: true, .. } if self.requires_token && !has_written => {
+                return Err(operators::describe_missing_token());
+            }
             &Operation::Submit { aircraft, submission: Submission { ref spec, .. }, .. } => {
                 (&spec.id, Some(Target { aircraft, actuator: spec.action.get_actuator() }))
             }
@@ -106,7 +113,7 @@ impl<N: UplinkNode> Driver<'_, N> {
             (_, None) if may_hold && !is_new_id && self.is_recovering(target, is_id_scoped) => {
                 return Ok(Progress::Held);
             }
-            (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
+            (&Operation::Submit { aircraft, ref submission, ref operator, .. }, None) => {
                 self.check_journal()?;
                 // The error names the command's own gap, if it has one.
                 if target.is_some_and(|target| self.find_gap(target).is_none())

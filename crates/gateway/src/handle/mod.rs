@@ -172,6 +172,17 @@ impl Gateway {
         operator: &Operator,
         slot_policy: SlotPolicy,
     ) -> Result<Command, ApiError> {
+        self.submit_request(aircraft, request, operator, false, slot_policy).await
+    }
+
+    async fn submit_request(
+        &self,
+        aircraft: u32,
+        request: &CommandRequest,
+        operator: &Operator,
+        needs_token_check: bool,
+        slot_policy: SlotPolicy,
+    ) -> Result<Command, ApiError> {
         let (spec, ttl_ms, arrival_time) = (request.parse_spec()?, request.get_ttl_ms()?, Instant::now());
         self.0.group.wait_for_common_clock().await?;
         let received_at_ms = read_unix_time_ms().saturating_sub(arrival_time.elapsed().as_millis() as u64);
@@ -190,7 +201,7 @@ impl Gateway {
             ..Submission::new(spec, ttl_ms, received_at_ms)
         };
         let action = submission.spec.action;
-        let operation = Operation::Submit { aircraft, submission, operator: operator.name.clone() };
+        let operation = Operation::Submit { aircraft, submission, operator: operator.name.clone(), needs_token_check };
         self.write_command(aircraft, action, operation, slot_policy).await
     }
 
@@ -269,11 +280,12 @@ impl Gateway {
         aircraft: u32,
         request: &CommandRequest,
         operator: &Operator,
+        needs_token_check: bool,
         slot_policy: SlotPolicy,
         timeout: Duration,
     ) -> Result<Command, ApiError> {
         let outcomes = self.get_slot(aircraft)?.outcomes.subscribe();
-        let command = self.submit_command(aircraft, request, operator, slot_policy).await?;
+        let command = self.submit_request(aircraft, request, operator, needs_token_check, slot_policy).await?;
         Ok(self.follow_command(command, outcomes, timeout).await)
     }
 

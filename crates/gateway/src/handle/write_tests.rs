@@ -3,6 +3,7 @@
 use super::*;
 use crate::inbox::create_inbox;
 use crate::journal::tests::{create_journal, fill_journal};
+use crate::operators::describe_missing_token;
 use crate::replication::{Membership, start_replica};
 
 /// `None` makes the driver drop the request.
@@ -28,8 +29,12 @@ fn submit_with_replies(create_replies: fn(Command) -> Vec<MockReply>) -> ApiErro
     let gateway = Gateway::new(0, std::iter::once(status), law, directory.path().into(), group);
     gateway.0.lookup_permits.forget_permits(usize::MAX);
     let action = spec.action;
-    let operation =
-        Operation::Submit { aircraft: 0, submission: Submission::new(spec, 500, 0), operator: "day".into() };
+    let operation = Operation::Submit {
+        aircraft: 0,
+        submission: Submission::new(spec, 500, 0),
+        operator: "day".into(),
+        needs_token_check: true,
+    };
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         gateway.0.group.view.clone().wait_for(|view| view.leader.is_some()).await.unwrap();
         assert_eq!(gateway.get_value::<u8>("operators/tokens").await, Ok(None));
@@ -53,6 +58,13 @@ fn submission_gets_429_only_if_no_earlier_call_can_still_store_it() {
     assert!(is_unknown_result(&error), "{error:?}");
     let error = submit_with_replies(|_| vec![Some(Err(ApiError::Overloaded(String::new())))]);
     assert_eq!(error, ApiError::Overloaded(String::new()));
+}
+
+#[test]
+fn submission_gets_401_only_if_no_earlier_call_may_have_stored_it() {
+    let error = submit_with_replies(|_| vec![None, Some(Err(describe_missing_token()))]);
+    assert!(is_unknown_result(&error), "{error:?}");
+    assert_eq!(submit_with_replies(|_| vec![Some(Err(describe_missing_token()))]), describe_missing_token());
 }
 
 #[test]

@@ -25,6 +25,10 @@ const PROXY_ADVICE: &str = "Behind a proxy, the gateway needs operator tokens; s
 const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/gateway"];
 const DIAGNOSTIC_MERGE_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// Marks an anonymous submission at the leader. Its driver orders it with the first token, so it waits for no merge.
+#[derive(Clone)]
+pub struct DeferredTokenCheck;
+
 /// Lets the console of one replica use the others.
 pub fn create_cors_layer(gateway: Gateway) -> CorsLayer {
     CorsLayer::new()
@@ -69,12 +73,17 @@ pub async fn identify_operator(
     next: Next,
 ) -> Result<Response, ApiError> {
     let is_read = [Method::GET, Method::HEAD].contains(request.method());
+    let is_submission = request.method() == Method::POST && request.uri().path().ends_with("/commands");
+    let has_credentials = request.headers().contains_key(AUTHORIZATION);
     let merge = authenticator.wait_until_current(&gateway, Instant::now());
     match authenticate_headers(&authenticator, request.headers()) {
-        Err(error) if !request.headers().contains_key(AUTHORIZATION) => return Err(error),
+        Err(error) if !has_credentials => return Err(error),
         Ok(_) if is_read && !authenticator.requires_token() => {}
         Ok(_) if is_read && DIAGNOSTIC_PATHS.contains(&request.uri().path()) => {
             let _ = timeout(DIAGNOSTIC_MERGE_TIMEOUT, merge).await;
+        }
+        Ok(_) if is_submission && !has_credentials && gateway.is_leader() => {
+            request.extensions_mut().insert(DeferredTokenCheck);
         }
         _ => merge.await?,
     }

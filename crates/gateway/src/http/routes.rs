@@ -98,6 +98,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
 async fn submit_command(
     State(gateway): State<Gateway>,
     Extension(operator): Extension<Operator>,
+    deferred_check: Option<Extension<access::DeferredTokenCheck>>,
     aircraft: PathResult<u32>,
     query: QueryResult<WaitQuery>,
     headers: HeaderMap,
@@ -108,7 +109,8 @@ async fn submit_command(
     check_reserved_id(&gateway, &request.id).await?;
     let skips_wait = headers.get("prefer").is_some_and(|preference| preference == "wait=0");
     let slot_policy = if skips_wait { SlotPolicy::Reject } else { SlotPolicy::Wait };
-    let result = gateway.submit_and_wait(aircraft?.0, &request, &operator, slot_policy, timeout).await;
+    let result =
+        gateway.submit_and_wait(aircraft?.0, &request, &operator, deferred_check.is_some(), slot_policy, timeout).await;
     result.map(Json).map_err(|error| match error {
         ApiError::NotFound(message) => ApiError::Invalid(message),
         error => error,
@@ -284,6 +286,7 @@ async fn get_aircraft(State(gateway): State<Gateway>, aircraft: PathResult<u32>)
 async fn get_gateway(State(gateway): State<Gateway>) -> Json<GatewayInfo> {
     // Clients date their commands by this reply, but it must also report a lost majority.
     let _ = tokio::time::timeout(COMMON_CLOCK_TIMEOUT, gateway.get_group().wait_for_common_clock()).await;
+    let clock_error = gateway.get_group().find_clock_error().map(|error| error.to_string());
     let envelope = gateway.get_law().envelope;
     let actions = CommandAction::ALL.map(|name| ActionInfo {
         name,
@@ -292,6 +295,7 @@ async fn get_gateway(State(gateway): State<Gateway>) -> Json<GatewayInfo> {
     });
     Json(GatewayInfo {
         time_unix_ms: read_unix_time_ms(),
+        clock_error,
         replicas: gateway.list_replica_urls(),
         replica_states: gateway.get_group().list_replicas(),
         actions: actions.into(),

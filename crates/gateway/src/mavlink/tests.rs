@@ -52,7 +52,7 @@ fn run_driver(inbox: Inbox, gateway: &Gateway, faults: &Faults) {
             Operation::Edit(edit) if !faults.is_journal_failing.load(Ordering::Relaxed) => {
                 Transaction { edits: vec![edit], ..Default::default() }
             }
-            Operation::Submit { aircraft, submission, operator } => {
+            Operation::Submit { aircraft, submission, operator, .. } => {
                 let record =
                     Box::new(CommandRecord { state: CommandState::Executed, ..CommandRecord::from(&submission) });
                 let change = Change::Submitted { record, operator };

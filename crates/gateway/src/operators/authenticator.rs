@@ -21,7 +21,8 @@ use crate::api::ApiError;
 use crate::replication::get_epoch;
 use crate::{Gateway, InvalidSettings};
 
-const VALUE_KEY: &str = "operators/tokens";
+/// Replicas require a token once this value exists.
+pub const VALUE_KEY: &str = "operators/tokens";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a new epoch waits for the token file of the last replica, which may be down.
@@ -57,6 +58,10 @@ pub struct Authenticator {
     shared_merge: SharedMerge,
 }
 
+pub fn describe_missing_token() -> ApiError {
+    ApiError::Unauthenticated("this gateway requires a token (Authorization: Bearer)".into())
+}
+
 impl Authenticator {
     pub fn new(path: PathBuf, is_loopback: bool, is_replicated: bool) -> Result<Self> {
         let file = TokenFile::read_file(&path);
@@ -88,8 +93,7 @@ impl Authenticator {
         let Some(tokens) = &self.refresh_cache()?.tokens else {
             return Ok(Operator { name: "loopback".into(), rights: Rights::Hazardous });
         };
-        let missing = || ApiError::Unauthenticated("this gateway requires a token (Authorization: Bearer)".into());
-        let operator = tokens.find_operator(token.ok_or_else(missing)?);
+        let operator = tokens.find_operator(token.ok_or_else(describe_missing_token)?);
         operator.cloned().ok_or_else(|| ApiError::Unauthenticated("the token is unknown or revoked".into()))
     }
 
@@ -158,7 +162,7 @@ impl Authenticator {
 
     async fn replicate_tokens(self: Arc<Self>, gateway: Gateway) {
         if self.requires_token() {
-            confirmation::mark_as_replicated(&self.path);
+            let _ = confirmation::mark_as_replicated(&self.path);
         }
         let mut last_failure = None;
         loop {
@@ -205,7 +209,7 @@ impl Authenticator {
             let mut shared = shared.unwrap_or_default();
             // A journal of an earlier epoch may be a backup that lacks revocations, so only token files vouch for operators.
             if shared.epoch != epoch {
-                shared.tokens.operators.clear();
+                shared.tokens.clear_operators();
                 shared.awaited_replicas = (0..membership.count_replicas()).collect();
             }
             shared.awaited_replicas.remove(&membership.own_index);
@@ -226,7 +230,7 @@ impl Authenticator {
     }
 
     fn store_tokens(&self, tokens: TokenFile) -> Result<()> {
-        confirmation::mark_as_replicated(&self.path);
+        let _ = confirmation::mark_as_replicated(&self.path);
         TokenFile::update_file(&self.path, |file| {
             file.include_tokens(tokens);
             Ok(())

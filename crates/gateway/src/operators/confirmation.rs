@@ -61,9 +61,9 @@ fn get_marker_path(resolved_path: &Path) -> PathBuf {
     resolved_path.with_added_extension("replicated")
 }
 
-/// Does nothing in a directory that this user can't write; `gerrow token` then creates the marker.
-pub(super) fn mark_as_replicated(path: &Path) {
-    let _ = resolve_path(path).and_then(|path| File::create_new(get_marker_path(&path)));
+/// Fails if the marker exists. A gateway may be unable to write the directory; `gerrow token` then creates the marker.
+pub fn mark_as_replicated(path: &Path) -> io::Result<()> {
+    File::create_new(get_marker_path(&resolve_path(path)?)).map(drop)
 }
 
 /// An empty file, which tells that the token file was created or used by a release that would have marked it as replicated.
@@ -132,7 +132,7 @@ pub fn fetch_group_tokens(path: &Path) -> Result<GroupTokens> {
     }
     Ok(match replies.into_iter().flatten().reduce(TokenFile::merge_with) {
         Some(tokens) => {
-            mark_as_replicated(&path);
+            let _ = mark_as_replicated(&path);
             GroupTokens::Committed(tokens)
         }
         None => {
@@ -160,7 +160,7 @@ mod tests {
         assert!(!is_unreplicated(&earlier_path));
         mark_as_tracked(&earlier_path);
         assert!(is_unreplicated(&earlier_path));
-        mark_as_replicated(&earlier_path);
+        mark_as_replicated(&earlier_path).unwrap();
         assert!(!is_unreplicated(&earlier_path));
     }
 }

@@ -22,8 +22,8 @@ use tempfile::NamedTempFile;
 use utoipa::ToSchema;
 
 use crate::api::ApiError;
-pub(crate) use authenticator::Authenticator;
-pub use confirmation::{GroupTokens, fetch_group_tokens};
+pub(crate) use authenticator::{Authenticator, VALUE_KEY, describe_missing_token};
+pub use confirmation::{GroupTokens, fetch_group_tokens, mark_as_replicated};
 
 const TOKEN_FILE_VERSION: u32 = 1;
 
@@ -221,6 +221,11 @@ impl TokenFile {
         let entries = self.operators.extract_if(.., |entry| entry.operator.name == name);
         self.revoked.extend(entries.map(|entry| entry.token_hash));
         Ok(())
+    }
+
+    /// Removes the operators without revoking their tokens.
+    pub fn clear_operators(&mut self) {
+        self.operators.clear();
     }
 
     /// Returns the union. A revocation wins, and so do the lower rights, so the order of merges does not matter.

@@ -310,6 +310,9 @@ impl Group {
                     Ok(Err(ApiError::Overloaded(_) | ApiError::Unavailable(_))) if may_be_stored => {
                         return Err(ApiError::report_unknown_result("the connection to the leader was interrupted"));
                     }
+                    Ok(Err(error @ ApiError::Unauthenticated(_))) if unanswered_leader.is_some() => {
+                        return Err(ApiError::report_unknown_result(error));
+                    }
                     Ok(result) => return result,
                     Err(_) => unanswered_leader = Some(leader),
                 }
@@ -328,6 +331,12 @@ impl Group {
         let mut view = self.view.clone();
         while view.wait_for(|view| view.leader.is_none()).await.is_ok() && self.wait_for_leader().await.is_ok() {}
         self.describe_outage()
+    }
+
+    /// Returns why this replica has only its machine's clock, if it has.
+    pub fn find_clock_error(&self) -> Option<ApiError> {
+        let has_common_clock = self.view.borrow().has_common_clock;
+        (!has_common_clock).then(|| self.describe_outage())
     }
 
     pub async fn wait_for_common_clock(&self) -> Result<(), ApiError> {

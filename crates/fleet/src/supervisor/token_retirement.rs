@@ -1,0 +1,97 @@
+//! Keeps a host from carrying the operators of a gateway that it has left into the next one.
+//!
+//! A token file names no gateway, and gets no revocation once its host has left. So the host records the indexes of its
+//! gateways, outside `data/`, which `gerrow move-data` or an operator may replace while the token file stays.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile};
+use gerrow_runtime::files::find_unused_path;
+use serde::{Deserialize, Serialize};
+
+use super::log::log_warning;
+use super::{SupervisorConfig, list_gateway_indexes};
+use crate::keys::replace_file;
+use crate::layout::{Store, get_retired_root};
+
+/// The gateways of the host's last start. A host that has never run one has no such file.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct LastGateways {
+    indexes: BTreeSet<usize>,
+}
+
+fn get_record_path(directory: &Path) -> PathBuf {
+    directory.join("gateways.toml")
+}
+
+fn read_record(directory: &Path) -> Option<LastGateways> {
+    toml::from_str(&fs::read_to_string(get_record_path(directory)).ok()?).ok()
+}
+
+/// Earlier releases wrote no record, so their journals stand in for it.
+fn find_last_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorConfig) -> Option<BTreeSet<usize>> {
+    read_record(directory).map(|record| record.indexes).or_else(|| {
+        let indexes = BTreeSet::from_iter(list_gateway_indexes(directory).ok()?);
+        let has_journal = |root: PathBuf| {
+            (0..fleet.gateways.len()).any(|index| Store::Gateway(index).get_retired_path(&root).exists())
+        };
+        let mut retired_roots =
+            (1..).map(|number| get_retired_root(directory, number)).take_while(|root| root.exists());
+        (!indexes.is_empty() || retired_roots.any(has_journal)).then_some(indexes)
+    })
+}
+
+fn list_own_indexes(SupervisorConfig { fleet, host_index, .. }: &SupervisorConfig) -> BTreeSet<usize> {
+    (0..fleet.gateways.len()).filter(|&index| fleet.gateways[index].host_indexes.contains(host_index)).collect()
+}
+
+/// Removes the operators from the host's token files if it has left all the gateways that it once ran. Each file stays,
+/// with its revocations, so that a gateway on loopback goes on requiring a token.
+pub(super) fn retire_foreign_operators(config: &SupervisorConfig) -> Result<()> {
+    let (own_indexes, gateways) = (list_own_indexes(config), &config.fleet.gateways);
+    if find_last_indexes(config).is_none_or(|last_indexes| !last_indexes.is_disjoint(&own_indexes)) {
+        return Ok(());
+    }
+    for index in own_indexes {
+        let path = match &gateways[index].token_file {
+            // The only gateway has the revocations itself, and its hosts may share this file.
+            Some(_) if gateways.len() == 1 => continue,
+            Some(path) => path.clone(),
+            None => config.directory.join(TOKEN_FILE_NAME),
+        };
+        retire_operators(&path)
+            .with_context(|| format!("{} is from a gateway that this host has left; move it away", path.display()))?;
+    }
+    Ok(())
+}
+
+fn retire_operators(path: &Path) -> Result<()> {
+    if TokenFile::read_file(path)?.is_none_or(|tokens| tokens.iter_operators().next().is_none()) {
+        return Ok(());
+    }
+    let retired_path = find_unused_path(|number| path.with_added_extension(format!("retired-{number}")));
+    TokenFile::update_file(path, |tokens| {
+        fs::copy(path, &retired_path).and_then(|_| fs::File::open(&retired_path)?.sync_all())?;
+        tokens.clear_operators();
+        Ok(())
+    })?;
+    log_warning(format_args!(
+        "The operators of {} are from a gateway that this host has left, and are now in {}. A replica gets its operators \
+         from the others; for a single gateway, run `gerrow token add`.",
+        path.display(),
+        retired_path.display()
+    ));
+    Ok(())
+}
+
+pub(super) fn record_gateways(config: &SupervisorConfig) -> Result<()> {
+    let record = LastGateways { indexes: list_own_indexes(config) };
+    let has_never_run_gateway = record.indexes.is_empty() && find_last_indexes(config).is_none();
+    if has_never_run_gateway || read_record(&config.directory).as_ref() == Some(&record) {
+        return Ok(());
+    }
+    replace_file(&get_record_path(&config.directory), toml::to_string(&record)?.as_bytes())
+}
