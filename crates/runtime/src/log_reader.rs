@@ -146,13 +146,11 @@ impl Indexes {
         let tail = FileIndex::from_source(open_tail(), tail_offset, job.unsynced.len() as u64);
         let segments = list_segments(directory).unwrap_or_default();
         let Ok(entries) = job.request.list_entries(|mark| {
-            let is_settled =
-                |entry: &ChainEntry| entry.get_final_outcome().is_some() || entry.to_record().get_spec().is_none();
             let mut best = None;
             tail.update_entry(mark, || Some(open_tail()), &mut best);
             newest.update_entry(mark, || job.file.as_ref(), &mut best);
             for (number, path) in segments.iter().rev() {
-                if best.as_ref().is_some_and(is_settled) {
+                if best.as_ref().is_some_and(ChainEntry::is_settled) {
                     break;
                 }
                 let index = self.segments.entry(*number).or_insert_with(|| index_segment(path));

@@ -146,6 +146,11 @@ impl ChainEntry {
         }
     }
 
+    /// Returns whether no outcome is still to come.
+    pub fn is_settled(&self) -> bool {
+        self.get_final_outcome().is_some() || matches!(self, Self::Sealed { record, .. } if record.get_spec().is_none())
+    }
+
     /// Returns whether the entry says more than `known`, which has the same record. Of two equal statements, a
     /// channel can verify only the signed one.
     pub fn supersedes(&self, known: &Self) -> bool {

@@ -122,7 +122,7 @@ impl CommandLog {
         self.entries.insert(mark, Box::new(entry.clone()));
         self.head_sequences[index] = mark.sequence.max(self.head_sequences[index]);
         let is_chained = mark.digest != Digest::GENESIS;
-        if record.get_spec().is_some() && entry.get_final_outcome().is_none() {
+        if !entry.is_settled() {
             self.missing_outcomes.marks.insert(mark);
             self.open_setpoint_marks.extend((is_chained && record.get_actuator() == Process::SURFACES).then_some(mark));
         } else {

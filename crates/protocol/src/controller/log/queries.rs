@@ -36,7 +36,7 @@ pub struct Queries {
     pub confirmation: Option<(u64, BTreeSet<Mark>)>,
     /// The rejections that wait for the next sync.
     pub unconfirmed_marks: BTreeSet<Mark>,
-    /// The records that the disk is believed to hold with all their ancestors.
+    /// Where the scrub continues. A lost record stays here during its refill, which ends at any ancestor in memory.
     pub unscrubbed_marks: BTreeSet<Mark>,
     next_scrub_ns: Option<i64>,
 }
@@ -137,11 +137,12 @@ impl CommandLog {
 
     /// Reads the next page of the records that a start has not loaded.
     pub(super) fn poll_scrub(&mut self, context: &mut Context) {
-        let queries = &mut self.queries;
-        if !queries.unscrubbed_marks.is_empty()
+        let (queries, missing_marks) = (&mut self.queries, &self.missing_parents.marks);
+        let mut marks = queries.unscrubbed_marks.iter().rev().filter(|mark| !missing_marks.contains(mark)).peekable();
+        if marks.peek().is_some()
             && context.poll_interval(&mut queries.next_scrub_ns, PAGE_INTERVAL_NS)
             && !queries.is_reading(&ReadPurpose::Scrub)
-            && let Some(read) = RecordRequest::from_marks(&queries.unscrubbed_marks, &mut None, true)
+            && let Some(read) = create_request(marks.take(PAGE_MARKS).copied(), true)
         {
             queries.start_read(ReadPurpose::Scrub, read, context.outbox);
         }
@@ -156,11 +157,11 @@ impl CommandLog {
             return self.confirm_records([], context.outbox);
         }
         let Some((purpose, request)) = self.queries.reads.remove(&id) else { return };
-        let records = entries.iter().map(ChainEntry::to_record);
         match purpose {
             ReadPurpose::Fetch => send_records(&entries, context),
             ReadPurpose::Inquiry(command) => answer_inquiry(*command, entries.first(), context),
             ReadPurpose::Refill => {
+                let records = entries.iter().filter(|entry| entry.is_settled()).map(ChainEntry::to_record);
                 // One that is in memory is missing for its outcome. The disk may have lost what knew its missing ancestors.
                 for mark in records.map(|record| record.compute_mark()).filter(|mark| !self.entries.contains_key(mark))
                 {
@@ -172,17 +173,29 @@ impl CommandLog {
                     context.send_message([Process::GATEWAY], &Message::RecordRequest(request));
                 }
             }
-            ReadPurpose::Scrub => {
-                let (unscrubbed_marks, mut lowest_found) = (&mut self.queries.unscrubbed_marks, None);
-                for record in records {
-                    unscrubbed_marks.remove(lowest_found.insert(record.compute_mark()));
-                    unscrubbed_marks.extend(record.parents);
-                }
-                // A read goes downwards and has a limit, so it may not have reached the marks below its last entry.
-                for &mark in request.marks.iter().filter(|&&mark| Some(mark) > lowest_found) {
-                    let is_lost = unscrubbed_marks.remove(&mark) && !self.entries.contains_key(&mark);
-                    self.missing_parents.marks.extend(is_lost.then_some(mark));
-                }
+            ReadPurpose::Scrub => self.advance_scrub(&request, &entries),
+        }
+    }
+
+    /// Takes in `entries`, the disk's answer to `request`, and has the records and outcomes refilled that it lacks.
+    fn advance_scrub(&mut self, request: &RecordRequest, entries: &[ChainEntry]) {
+        let (unscrubbed_marks, mut lowest_found) = (&mut self.queries.unscrubbed_marks, None);
+        for entry in entries {
+            let record = entry.to_record();
+            let mark = *lowest_found.insert(record.compute_mark());
+            unscrubbed_marks.remove(&mark);
+            unscrubbed_marks.extend(record.parents);
+            let is_outcome_lost = !entry.is_settled() && !self.entries.contains_key(&mark);
+            self.missing_parents.marks.extend(is_outcome_lost.then_some(mark));
+        }
+        // A read goes downwards and has a limit, so it may not have reached the marks below its last entry.
+        let is_absent = |mark: &&Mark| Some(**mark) > lowest_found && unscrubbed_marks.contains(mark);
+        for mark in Vec::from_iter(request.marks.iter().filter(is_absent)) {
+            if let Some(entry) = self.entries.get(mark) {
+                unscrubbed_marks.remove(mark);
+                unscrubbed_marks.extend(entry.to_record().parents);
+            } else {
+                self.missing_parents.marks.insert(*mark);
             }
         }
     }

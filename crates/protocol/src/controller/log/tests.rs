@@ -60,6 +60,8 @@ fn memory_and_the_newest_file_hold_only_each_chain_s_newest_records_and_what_can
     let (mut log, mut file) = (CommandLog::load_entries(&[vec![0xff]]), vec![vec![0xff]]);
     let (releases, setpoints) = (create_chain(ReleaseCargo, 1..2000), create_chain(SetAltitude, 2000..42_000));
     append_entries(&mut log, &mut file, releases[..100].iter().chain(&releases[101..]).chain(&setpoints));
+    // A late copy of an evicted record.
+    append_entries(&mut log, &mut file, &setpoints[..2]);
     assert!(file.len() < COMPACTION_SLACK_ENTRIES + 5 * MAX_CACHED_RECORDS, "the file has {} entries", file.len());
     let (mut restarted, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
     for log in [&log, &restarted] {
@@ -119,4 +121,76 @@ fn receipt_stays_in_memory_although_all_other_settled_records_are_newer() {
     let mut log = CommandLog::default();
     append_entries(&mut log, &mut Vec::new(), earlier.iter().chain([&receipt]).chain(later));
     assert!(log.find_verdict(&sign_command(command)).is_some());
+}
+
+/// Returns a chain of 20,000 settled setpoints, of which every `receipt_interval`th has its actuator's receipt.
+fn create_history(receipt_interval: u64) -> Vec<ChainEntry> {
+    let mut entries = create_chain(SetAltitude, [1]);
+    for sequence in 2..=20_000 {
+        let ancestry = crate::message::Ancestry::Parent(entries.last().unwrap().to_record().compute_mark());
+        let command = Command { ancestry, ..create_command(sequence, SetAltitude) };
+        entries.push(match sequence % receipt_interval {
+            0 => ChainEntry::Signed(create_entry(command, Some(create_execution(FRAME)))),
+            _ => ChainEntry::seal_record(get_keys(Process::GATEWAY), command.to_record(), Some(Outcome::Failed)),
+        });
+    }
+    entries
+}
+
+/// Stores `history`, and restarts the log on its newest file and on segments that have only `segment_entries`. Asserts that
+/// the disk has all of `history` again after 60 s beside a gateway.
+fn assert_segments_are_repaired(history: &[ChainEntry], segment_entries: &[ChainEntry]) {
+    let index_entry = |entry: ChainEntry| (entry.to_record().compute_mark(), entry);
+    let list_entries = |request: &RecordRequest, entries: &BTreeMap<Mark, ChainEntry>| {
+        request.list_entries(|mark| Ok::<_, ()>(entries.get(&mark).cloned())).unwrap()
+    };
+    let (journal, mut file) = (BTreeMap::from_iter(history.iter().cloned().map(index_entry)), Vec::new());
+    append_entries(&mut CommandLog::default(), &mut file, history);
+    let file_entries = file.iter().filter_map(|bytes| decode_stored_entry(bytes));
+    let mut disk = BTreeMap::from_iter(segment_entries.iter().cloned().chain(file_entries).map(index_entry));
+    assert!(disk != journal, "the file was not rotated");
+    let (mut log, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
+    for frame_offset in 0..3000 {
+        process.set_frame(FRAME + frame_offset);
+        log.poll_refill(&mut process.create_context());
+        for message in process.take_messages(Process::GATEWAY) {
+            let Message::RecordRequest(request) = message else { panic!("{message:?} is no request") };
+            list_entries(&request, &journal).iter().for_each(|entry| _ = log.append_entry(entry, &mut process.outbox));
+        }
+        let is_disk_action =
+            |action: &&Action| matches!(action, Action::Append(_) | Action::Rotate(_) | Action::ReadLog { .. });
+        for action in take_actions(&mut process.outbox.actions, |action| Some(action).filter(is_disk_action).cloned()) {
+            match action {
+                Action::Append(bytes) => disk.extend(decode_stored_entry(&bytes).map(index_entry)),
+                Action::Rotate(entries) => {
+                    disk.extend(entries.iter().filter_map(|bytes| decode_stored_entry(bytes)).map(index_entry))
+                }
+                Action::ReadLog { id, request } => {
+                    let reply = crate::node::LogReply { id, entries: list_entries(&request, &disk) };
+                    log.handle_reply(reply, &mut process.create_context());
+                }
+                _ => unreachable!(),
+            }
+        }
+    }
+    let lost_count = journal.iter().filter(|&(mark, entry)| disk.get(mark) != Some(entry)).count();
+    assert_eq!((lost_count, log.lacks_parents(), log.queries.unscrubbed_marks.len()), (0, false, 0));
+}
+
+#[test]
+fn repair_continues_below_an_old_record_that_is_in_memory() {
+    // Each page ends at another offset from a pinned receipt.
+    assert_segments_are_repaired(&create_history(65), &[]);
+}
+
+#[test]
+fn repair_restores_the_outcomes_that_a_segment_has_lost() {
+    let history = create_history(u64::MAX);
+    let mut segment_entries = history.clone();
+    for entry in &mut segment_entries[100..300] {
+        *entry = ChainEntry::seal_record(get_keys(Process::GATEWAY), entry.to_record(), None);
+    }
+    for entry_count in [300, history.len()] {
+        assert_segments_are_repaired(&history, &segment_entries[..entry_count]);
+    }
 }
