@@ -33,7 +33,7 @@ impl Uplink {
     }
 
     /// Returns whether the journal lacks a record of `actuator` that the controllers have not both denied to this boot.
-    fn lacks_records(&self, actuator: Process) -> bool {
+    pub(super) fn lacks_records(&self, actuator: Process) -> bool {
         let missing = &self.chains[get_chain_index(actuator)].state.missing;
         missing.last().is_some_and(|&mark| mark != UNREAD_LOG) && !self.recovery.has_exhausted_logs
     }

@@ -241,7 +241,7 @@ impl Uplink {
     fn get_process_status(&self, process: Process, now_ns: i64) -> ProcessStatus {
         let Peer { heard, mismatch, .. } = &self.monitor.peers[process.get_index()];
         let (role, catch_ups) = (process.get_role(), &self.refills.catch_ups);
-        let is_catching_up = matches!(role, Role::Controller(index) if catch_ups[index].is_some());
+        let is_catching_up = matches!(role, Role::Controller(index) if !catch_ups[index].is_finished);
         let health = match self.monitor.get_recent(process, now_ns) {
             None => Health::Silent,
             Some(heard) if heard.heartbeat.is_stopping => Health::Silent,

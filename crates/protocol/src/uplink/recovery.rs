@@ -208,7 +208,11 @@ impl Uplink {
         chain.store_state(Some(record.clone()), None, outbox);
         self.push_sealed_record(record, None);
         self.recovery.fetch_backoff = Backoff::default();
-        self.recovery.has_exhausted_logs &= marks.is_empty();
+        if marks.is_empty() {
+            return;
+        }
+        self.recovery.has_exhausted_logs = false;
+        self.refills.catch_ups = [self.create_catch_up(); 2];
     }
 
     /// Takes a controller's `entry`, which is used only if it settles an open command or has been requested.

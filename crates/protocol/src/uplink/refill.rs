@@ -11,7 +11,7 @@ use super::chain::Chain;
 use super::open_command::OpenCommand;
 use super::{FindRecord, Uplink, send_message};
 use crate::MILLISECOND_NS;
-use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport};
+use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport, get_chain_index};
 use crate::node::{Outbox, TrafficClass};
 
 /// Bounds the time that a lying controller can take from the gateway's other aircraft.
@@ -29,15 +29,17 @@ pub struct Refills {
     /// For each controller, the number of the latest window with a request, and how many it had.
     request_counts: [(i64, u8); 2],
     /// For each controller, what its log must reach before it counts as a copy of the journal.
-    pub catch_ups: [Option<CatchUp>; 2],
+    pub catch_ups: [CatchUp; 2],
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CatchUp {
-    /// The journal's heads when the controller started or returned.
+    /// The journal's heads when the controller started or returned, or after the latest merge of forgotten records.
     head_sequences: [Sequence; 4],
-    /// Whether the journal had none of the parents that the controller last asked for, as after a waiver.
+    /// Whether the journal neither had nor awaited the parents that the controller last asked for, as after a waiver.
     is_exhausted: bool,
+    /// It is reset if the controller turns out to lack a record up to `head_sequences`. A later one may be in flight.
+    pub is_finished: bool,
 }
 
 impl Refills {
@@ -51,22 +53,34 @@ impl Refills {
 }
 
 impl Uplink {
+    pub(super) fn create_catch_up(&self) -> CatchUp {
+        CatchUp { head_sequences: self.chains.each_ref().map(Chain::get_head_sequence), ..CatchUp::default() }
+    }
+
+    /// Takes in `entries`, the journal's answer to the `request` of `controller` for its missing parents.
+    fn update_catch_up(&mut self, controller: usize, request: &RecordRequest, entries: &[ChainEntry]) {
+        let is_fetching = Process::ACTUATORS.into_iter().any(|actuator| self.lacks_records(actuator));
+        let catch_up = &mut self.refills.catch_ups[controller];
+        let is_required = |record: ChainRecord| {
+            record.sequence <= catch_up.head_sequences[get_chain_index(record.get_actuator())]
+                && request.marks.contains(&record.compute_mark())
+        };
+        catch_up.is_finished &= !entries.iter().map(ChainEntry::to_record).any(is_required);
+        catch_up.is_exhausted = entries.is_empty() && !is_fetching;
+    }
+
     /// Takes in the latest heartbeat of `controller`. `has_returned` says that it follows a start or a silence.
     pub(super) fn compare_heads(&mut self, controller: usize, has_returned: bool, now_ns: i64) {
         let report = self.monitor.get_heartbeat(Process::CONTROLLERS[controller]).map(|heartbeat| &heartbeat.report);
         let Some(&RoleReport::Controller { head_sequences, lacks_parents, .. }) = report else { return };
         // A rejection may be waiting for this controller.
         Process::ACTUATORS.into_iter().for_each(|actuator| self.wake_unresolved(actuator));
-        let catch_up = &mut self.refills.catch_ups[controller];
         if has_returned {
-            let head_sequences = self.chains.each_ref().map(Chain::get_head_sequence);
-            *catch_up = Some(CatchUp { head_sequences, is_exhausted: false });
+            self.refills.catch_ups[controller] = self.create_catch_up();
         }
-        catch_up.take_if(|catch_up| {
-            let has_heads =
-                head_sequences.iter().zip(&catch_up.head_sequences).all(|(held, required)| held >= required);
-            has_heads && (!lacks_parents || catch_up.is_exhausted)
-        });
+        let catch_up = &mut self.refills.catch_ups[controller];
+        let has_heads = head_sequences.iter().zip(&catch_up.head_sequences).all(|(held, required)| held >= required);
+        catch_up.is_finished |= has_heads && (!lacks_parents || catch_up.is_exhausted);
         let heads = self.chains.iter().zip(head_sequences);
         let marks = heads.filter_map(|(chain, sequence)| chain.head.filter(|head| head.sequence != sequence)).collect();
         if let Some(request) = RecordRequest::from_marks(&marks, &mut None, false) {
@@ -118,8 +132,8 @@ impl Uplink {
         for (controller, request) in std::mem::take(&mut self.refills.requests) {
             let entries = request
                 .list_entries(|mark| Ok(find_record(mark)?.map(|stored| stored.into_entry(&self.codec.keys))))?;
-            if let Some(catch_up) = self.refills.catch_ups[controller].as_mut().filter(|_| request.with_ancestors) {
-                catch_up.is_exhausted = entries.is_empty();
+            if request.with_ancestors {
+                self.update_catch_up(controller, &request, &entries);
             }
             for page in Message::iter_record_pages(&entries) {
                 send_message(&self.codec, &[Process::CONTROLLERS[controller]], &page, outbox);

@@ -95,3 +95,33 @@ fn p2_refusal_is_final_only_once_a_controller_s_disk_has_it() {
     aircraft.run_frames(300);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Refused));
 }
+
+#[test]
+fn p2_controller_that_starts_with_an_empty_journal_is_healthy_only_after_its_refill() {
+    for refusal_count in [300, 6000] {
+        let mut aircraft = store_history(refusal_count);
+        [Process::GATEWAY, CONTROLLER].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Empty));
+        aircraft.wait_until(1000, |aircraft| {
+            let status = aircraft.get_status();
+            status.gaps.is_empty() && status.processes[CONTROLLER.get_index()].health == Health::Healthy
+        });
+        assert_history_is_fetched(&mut aircraft, refusal_count);
+    }
+}
+
+#[test]
+fn p2_controller_is_starting_while_it_refills_an_old_segment() {
+    const REFUSAL_COUNT: usize = 13_000;
+    let mut aircraft = store_history(REFUSAL_COUNT);
+    aircraft.kill_process(CONTROLLER);
+    let disk = &mut aircraft.get_host(CONTROLLER).disk;
+    disk.replace_entries(disk.read_entries());
+    aircraft.restart_process(CONTROLLER, Disk::Keep);
+    // The scrub has not reached the lost segment by then.
+    aircraft.run_frames(100);
+    for expected in [Health::Starting, Health::Healthy] {
+        aircraft
+            .wait_until(1000, |aircraft| aircraft.get_status().processes[CONTROLLER.get_index()].health == expected);
+    }
+    assert_history_is_fetched(&mut aircraft, REFUSAL_COUNT);
+}
