@@ -90,6 +90,8 @@ class Aircraft:
         self.failed_effect: int | None = None
         self.release_count = 0
         self.is_fuel_cut = False
+        # False while `release_count` and `is_fuel_cut` are defaults, which the airframe must not adopt.
+        self.has_levels = False
         self.tank_property = TANK_PROPERTIES[model_name]
         self.physics = physics = jsbsim.FGFDMExec(None)
         physics.load_model(model_name)
@@ -142,7 +144,7 @@ class Aircraft:
             released_lb = (request.release_count - self.release_count) * PALLET_MASS_KG / POUND_KG
             physics[self.tank_property] = max(0.0, physics[self.tank_property] - released_lb)
         # The total goes back after a failed effect or a stale checkpoint.
-        self.release_count = request.release_count
+        self.release_count, self.has_levels = request.release_count, True
         if request.is_fuel_cut != self.is_fuel_cut:
             # The valve belongs to the second engine. For `set-running`, the value is the engine's index.
             physics["propulsion/active_engine"] = 1
@@ -195,7 +197,7 @@ class Bridge:
             "release_count": aircraft.release_count,
             "is_fuel_cut": aircraft.is_fuel_cut,
         }
-        return json.dumps(reply | outcome | {"applied_effects": applied_effects}).encode()
+        return json.dumps(reply | outcome | ({"applied_effects": applied_effects} if aircraft.has_levels else {})).encode()
 
     def log_row(self, row: dict[str, float]) -> None:
         if self.log_writer:

@@ -57,6 +57,13 @@ def test_p2_reply_to_an_old_step_has_the_applied_effects(bridge):
     assert send_request(bridge, step=10, **late_release)["applied_effects"] == expected | {"effect_count": 3}
 
 
+def test_p2_new_model_has_no_applied_effects_until_it_has_taken_levels(bridge):
+    levels = {"effect_count": 3, "release_count": 1, "is_fuel_cut": True}
+    reply = send_request(bridge, step=9, **levels | {"release_count": 2, "effect_deadline_s": 0})
+    assert reply["failed_effect"] == 3 and "applied_effects" not in reply
+    assert send_request(bridge, step=10, **levels)["applied_effects"] == levels
+
+
 def test_p4_late_request_changes_nothing(bridge):
     initial = send_request(bridge)
     assert request_quantities(bridge, step=9, deadline_s=initial["clock_s"]) == initial["quantities"]

@@ -50,13 +50,13 @@ def test_lane_restarts(binary: str) -> str | None:
             if not IS_CONTROL:
                 subprocess.run(["fsfreeze", "--unfreeze", mount_point], check=True)
         time.sleep(3)
-        # Only a request with a law's output has `deadline_s`.
+        # Only a request with a law's output has a positive `deadline_s`.
         times_s = (
             [start_s]
             + [
                 request["time_s"]
                 for request in list(fleet.physics.requests)
-                if "deadline_s" in request and request["time_s"] > start_s
+                if request.get("deadline_s", 0) > 0 and request["time_s"] > start_s
             ]
             + [read_boottime_s()]
         )

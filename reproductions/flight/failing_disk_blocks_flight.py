@@ -37,8 +37,8 @@ def test_flight_needs_no_disk(binary: str) -> str | None:
         time.sleep(2)
         fleet.start_hosts(host)
         time.sleep(3)
-        # Only a request with a law's output has `deadline_s`.
-        if wait_until(lambda: "deadline_s" in fleet.physics.requests[-1], FLIGHT_TIMEOUT_S, 0.1):
+        # Only a request with a law's output has a positive `deadline_s`.
+        if wait_until(lambda: fleet.physics.requests[-1].get("deadline_s", 0) > 0, FLIGHT_TIMEOUT_S, 0.1):
             return None
         status = fleet.get_status()
         return (

@@ -21,9 +21,9 @@ use serde::{Deserialize, Serialize};
 use crate::discrete::{AdoptedEffects, DeviceMemoryV1, DeviceMemoryV2, DiscreteMemory, EarlierDiscreteMemory};
 use crate::model::Model;
 
-const FORMAT_VERSION: u8 = 5;
-/// The encoded defaults of `stale_step` and `adopted_effects`, for a page that ends before them.
-const DEFAULT_SUFFIX: [u8; 3] = [0; 3];
+const FORMAT_VERSION: u8 = 6;
+/// The encoded defaults of `stale_step` and `adopted_effects`, for a page that ends before or inside them.
+const DEFAULT_SUFFIX: [u8; 4] = [0; 4];
 const FILE_NAME: &str = "checkpoint";
 pub(crate) const SLOT_BYTES: usize = 4096;
 /// Only earlier releases wrote the fourth page.
@@ -115,7 +115,7 @@ impl Checkpoint {
     pub fn lacks_effects(&self, other: &Self) -> bool {
         let is_same_flight =
             self.session == other.session || self.is_session_provisional || other.is_session_provisional;
-        is_same_flight && self.devices.lacks_effects(&other.devices)
+        is_same_flight && self.devices.lacks_effects(&other.devices, other.adopted_effects)
     }
 }
 
@@ -277,7 +277,7 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Page>> {
         return Ok(None);
     };
     let (version, bytes) = postcard::take_from_bytes::<u8>(payload)?;
-    if version != FORMAT_VERSION {
+    if !(5..=FORMAT_VERSION).contains(&version) {
         return Ok(Some(Page { owner: None, checkpoint: decode_earlier_checkpoint(version, bytes)? }));
     }
     let (owner, checkpoint) = postcard::from_bytes(&[bytes, &DEFAULT_SUFFIX].concat())?;
@@ -412,7 +412,11 @@ mod tests {
             version: Version { generation: u64::MAX, number: u64::MAX, boot: u64::MAX },
             wall_clock_offset_us: Some(i64::MIN),
             stale_step: Some(u64::MAX),
-            adopted_effects: AdoptedEffects { release_count: u64::MAX, valve_effect_count: u64::MAX },
+            adopted_effects: AdoptedEffects {
+                release_count: u64::MAX,
+                valve_effect_count: u64::MAX,
+                later_release: Some(gerrow_record::Sequence(u64::MAX)),
+            },
             ..create_checkpoint(u64::MAX)
         };
         let file = CheckpointFile::new(directory.path(), OWNER);
@@ -463,6 +467,16 @@ mod tests {
         let effects = checkpoint.devices.effects;
         assert!(owner.is_none() && checkpoint.is_final && effects.is_fuel_cut && effects.release_count == 1);
         assert_eq!((checkpoint.version.generation, checkpoint.surface.unwrap().executions.len()), (1, 1));
+    }
+
+    /// The fixture is a page that commit e265c804 wrote at a clean stop, after a release, a fuel cut and a setpoint.
+    #[test]
+    fn page_of_version_5_keeps_its_effects_and_its_owner() {
+        let Page { owner, checkpoint } =
+            decode_page(include_bytes!("../tests/fixtures/checkpoint-version-5")).unwrap().unwrap();
+        let effects = checkpoint.devices.effects;
+        assert!(owner.is_some() && checkpoint.is_final && effects.is_fuel_cut && effects.release_count == 1);
+        assert_eq!((checkpoint.adopted_effects.later_release, checkpoint.surface.unwrap().executions.len()), (None, 1));
     }
 
     #[test]

@@ -36,14 +36,22 @@ enum ExecutionResult {
     FailedV2,
     Succeeded(Process),
     Failed(Process),
+    /// It is not in the levels. Another copy may have its outcome.
+    Unknown(Process),
 }
 
 impl Execution {
     fn get_actuator(&self) -> Option<Process> {
         match self.result {
-            ExecutionResult::Succeeded(actuator) | ExecutionResult::Failed(actuator) => Some(actuator),
+            ExecutionResult::Succeeded(actuator)
+            | ExecutionResult::Failed(actuator)
+            | ExecutionResult::Unknown(actuator) => Some(actuator),
             ExecutionResult::SucceededV2 | ExecutionResult::FailedV2 => None,
         }
+    }
+
+    fn is_unknown(&self) -> bool {
+        matches!(self.result, ExecutionResult::Unknown(_))
     }
 
     fn has_failed(&self) -> bool {
@@ -112,6 +120,8 @@ pub(crate) struct AdoptedEffects {
     pub release_count: u64,
     /// The physics' `effect_count` when the valve's state was last adopted, or 0.
     pub valve_effect_count: u64,
+    /// A release that started after the last adoption. Every adopted one has a lower sequence number.
+    pub later_release: Option<Sequence>,
 }
 
 /// A [`DiscreteMemory`] as an earlier version of the checkpoint holds it.
@@ -265,10 +275,11 @@ impl DiscreteDevices {
 impl DiscreteMemory {
     /// Ends the unconfirmed effect without an outcome: its status is `Unknown` from now on.
     pub fn forget_effect(&mut self) {
+        let Some(last) = self.executions.back().copied() else { return };
         if let Some(sequence) = self.remove_effect() {
-            for device in self.devices.values_mut().filter(|device| device.executed_through == sequence) {
-                device.evicted_through = sequence;
-            }
+            let owner = self.devices.iter().find(|(_, device)| device.executed_through == sequence);
+            self.executions
+                .extend(owner.map(|(&actuator, _)| Execution { result: ExecutionResult::Unknown(actuator), ..last }));
         }
     }
 
@@ -288,20 +299,29 @@ impl DiscreteMemory {
     }
 
     /// Returns whether `other`, a copy from which this one may not descend, has a confirmed effect that this one lacks.
-    pub fn lacks_effects(&self, other: &Self) -> bool {
-        self.iter_missing(other).next().is_some()
-            || other.get_confirmed_effects().release_count > self.effects.release_count
+    pub fn lacks_effects(&self, other: &Self, other_adopted: AdoptedEffects) -> bool {
+        self.iter_missing(other).any(|execution| !execution.is_unknown())
+            || other.count_releases(other_adopted, self).0 > self.get_confirmed_effects().release_count
+    }
+
+    /// Returns this copy's total with the releases that `other` lists, and what is left of `adopted`: its `release_count` and
+    /// its `later_release`.
+    fn count_releases(&self, adopted: AdoptedEffects, other: &Self) -> (u64, u64, Option<Sequence>) {
+        let is_release = |execution: &&Execution| execution.result == ExecutionResult::Succeeded(Process::CARGO);
+        let (mut total_count, mut adopted_count) = (self.get_confirmed_effects().release_count, adopted.release_count);
+        for release in self.iter_missing(other).filter(is_release) {
+            // P2: a missing release may be an adopted one.
+            if adopted_count > 0 && adopted.later_release.is_none_or(|later| release.sequence < later) {
+                adopted_count -= 1;
+            } else {
+                total_count += 1;
+            }
+        }
+        (total_count, adopted_count, adopted.later_release)
     }
 
     /// Adds the confirmed effects of `other`. This copy must have no unconfirmed one.
     pub fn merge_effects(&mut self, adopted: &mut AdoptedEffects, other: &Self, other_adopted: AdoptedEffects) {
-        // Returns the total, and how many of them stay without an execution. P2: a missing release may be an adopted one.
-        let count_releases = |own: &Self, adopted_count: u64, other: &Self| {
-            let is_release = |execution: &&Execution| execution.result == ExecutionResult::Succeeded(Process::CARGO);
-            let missing_count = own.iter_missing(other).filter(is_release).count() as u64;
-            let total_count = own.get_confirmed_effects().release_count + missing_count.saturating_sub(adopted_count);
-            (total_count, adopted_count.saturating_sub(missing_count))
-        };
         let find_last_valve_sequence = |memory: &Self| {
             let is_valve = |execution: &&Execution| matches!(execution.result, ExecutionResult::Succeeded(actuator) if actuator != Process::CARGO);
             memory.iter_confirmed().filter(is_valve).map(|execution| execution.sequence).max()
@@ -309,18 +329,16 @@ impl DiscreteMemory {
         let is_valve_older = find_last_valve_sequence(self) < find_last_valve_sequence(other)
             && adopted.valve_effect_count < other.get_confirmed_effects().effect_count;
         // Either copy may have evicted some of the releases that the other lacks.
-        let (release_count, adopted_count) = count_releases(self, adopted.release_count, other).max(count_releases(
-            other,
-            other_adopted.release_count,
-            self,
-        ));
-        adopted.release_count = adopted_count;
+        let (release_count, adopted_count, later_release) =
+            self.count_releases(*adopted, other).max(other.count_releases(other_adopted, self));
+        (adopted.release_count, adopted.later_release) = (adopted_count, later_release);
         self.effects = Discretes {
             effect_count: self.effects.effect_count.max(other.effects.effect_count),
             release_count,
             is_fuel_cut: if is_valve_older { other.get_confirmed_effects() } else { self.effects }.is_fuel_cut,
         };
         let missing: Vec<_> = self.iter_missing(other).copied().collect();
+        self.executions.retain(|own| missing.iter().all(|execution| execution.sequence != own.sequence));
         self.executions.extend(missing);
         self.executions.make_contiguous().sort_by_key(|execution| execution.sequence);
         for (&actuator, other_device) in &other.devices {
@@ -335,41 +353,45 @@ impl DiscreteMemory {
         self.revision += 1;
     }
 
-    /// Adds the effects of `applied`, the physics' levels, that started after this copy was stored. Returns whether there
-    /// are any. Their commands stay `Unknown`. `has_last_failed` says that the physics has failed its latest effect.
+    /// Adds the effects of `applied`, the physics' levels, that started after this copy was stored. Returns whether this
+    /// copy has changed. Their commands stay `Unknown`. `has_last_failed` says that the physics has failed its latest effect.
     pub fn adopt_effects(&mut self, adopted: &mut AdoptedEffects, applied: Discretes, has_last_failed: bool) -> bool {
-        if applied.effect_count > self.effects.effect_count {
+        let revision = self.revision;
+        if applied != self.effects {
             self.forget_effect();
+        }
+        if self.effects_before.is_some() {
+            return false;
         }
         // A forgotten effect is in `effect_count`, and not in the levels.
         let last_started = self.devices.values().map(|device| device.executed_through).max().unwrap_or_default();
-        let last_listed = self.executions.iter().map(|execution| execution.sequence).max().unwrap_or_default();
+        let outcomes = self.executions.iter().filter(|execution| !execution.is_unknown());
+        let last_listed = outcomes.map(|execution| execution.sequence).max().unwrap_or_default();
         let known_count = self.effects.effect_count.saturating_sub((last_started > last_listed).into());
         let lost_count = applied.effect_count.saturating_sub(known_count + u64::from(has_last_failed));
-        if lost_count == 0 || self.effects_before.is_some() {
-            return false;
-        }
         let release_count = applied.release_count.saturating_sub(self.effects.release_count);
-        self.effects.effect_count = applied.effect_count;
-        self.effects.release_count += release_count;
-        adopted.release_count += release_count;
+        self.effects.effect_count = self.effects.effect_count.max(applied.effect_count);
+        if release_count > 0 {
+            self.effects.release_count = applied.release_count;
+            (adopted.release_count, adopted.later_release) = (adopted.release_count + release_count, None);
+        }
         if lost_count > release_count {
             (self.effects.is_fuel_cut, adopted.valve_effect_count) = (applied.is_fuel_cut, applied.effect_count);
         }
-        self.revision += 1;
-        true
+        self.revision += u64::from(lost_count > 0 || release_count > 0);
+        self.revision != revision
     }
 
     fn iter_confirmed(&self) -> impl Iterator<Item = &Execution> {
         self.executions.iter().rev().skip(self.effects_before.is_some().into())
     }
 
-    /// Yields the confirmed executions of `other` that this copy neither has nor can have evicted.
+    /// Yields the confirmed executions of `other` whose outcome this copy neither has nor can have evicted.
     fn iter_missing<'a>(&self, other: &'a Self) -> impl Iterator<Item = &'a Execution> {
         other.iter_confirmed().filter(|execution| {
             let get_evicted_through = |actuator| self.devices.get(&actuator).map(|device| device.evicted_through);
             execution.get_actuator().is_some_and(|actuator| Some(execution.sequence) > get_evicted_through(actuator))
-                && self.executions.iter().all(|own| own.sequence != execution.sequence)
+                && self.iter_confirmed().all(|own| own.sequence != execution.sequence || own.is_unknown())
         })
     }
 
@@ -535,10 +557,11 @@ impl DiscreteMemory {
         }
     }
 
-    fn get_status(&self, actuator: Process, sequence: Sequence, command_boot: [u8; 8]) -> ExecutionStatus {
+    pub fn get_status(&self, actuator: Process, sequence: Sequence, command_boot: [u8; 8]) -> ExecutionStatus {
         let is_complete = |device: &DeviceMemory| device.is_complete(sequence, command_boot);
         match self.executions.iter().rev().enumerate().find(|(_, execution)| execution.sequence == sequence) {
             Some((index, _)) if index == 0 && self.effects_before.is_some() => ExecutionStatus::InProgress,
+            Some((_, execution)) if execution.is_unknown() => ExecutionStatus::Unknown,
             Some((_, execution)) if execution.has_failed() => ExecutionStatus::Failed,
             Some((_, &Execution { bound_frame, delay_frames, .. })) => {
                 ExecutionStatus::Executed { bound_frame, executed_frame: bound_frame + delay_frames.into() }

@@ -48,6 +48,8 @@ pub(crate) struct RequestDeadlines {
     pub controls_ns: Option<i64>,
     /// `None` unless the latest effect is unconfirmed.
     pub effect_ns: Option<i64>,
+    /// Whether the whole request is late on any clock, so that the server only replies.
+    pub is_query: bool,
 }
 
 #[derive(Deserialize)]
@@ -148,7 +150,7 @@ impl ExternalPhysics {
             initial,
             controls,
             discretes,
-            deadline_s: convert_deadline_s(deadlines.controls_ns),
+            deadline_s: if deadlines.is_query { Some(PAST_TIME_S) } else { convert_deadline_s(deadlines.controls_ns) },
             // An effect of an earlier boot, or past its deadline, is late on any clock that a restarted server may have.
             effect_deadline_s: (deadlines.effect_ns).map(|deadline_ns| {
                 convert_deadline_s(Some(deadline_ns).filter(|_| host_ns < deadline_ns)).unwrap_or(PAST_TIME_S)

@@ -18,7 +18,7 @@ use crate::mailbox::Mailbox;
 use crate::real_time::UNSAVED_STEP_COUNT;
 
 /// The version of the checkpoint file in which the encoding of [`Checkpoint`] last changed.
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
 const FILE_BYTES: usize = 8 * CheckpointMailbox::WORD_COUNT;
 
 pub(crate) struct LocalReplica {

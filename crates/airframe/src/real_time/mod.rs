@@ -10,7 +10,7 @@ use gerrow_law::driver::{
     DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, SAFE_STATE_MISSED_FRAMES,
 };
 use gerrow_law::surface::{Surface, SurfaceReport};
-use gerrow_record::{Event, FRAME_NS, Frame, Process, ProcessSet};
+use gerrow_record::{CommandAction, Event, FRAME_NS, Frame, Process, ProcessSet, Sequence};
 
 use crate::checkpoint::{Checkpoint, Version};
 use crate::discrete::{AdoptedEffects, DiscreteDevices, DiscreteMemory};
@@ -128,9 +128,11 @@ pub(crate) struct RealTimeAirframe {
     probe_step: Option<u64>,
     /// Whether the server that answered that request has run since before the effect, so that its failure is proof.
     has_physics_survived: bool,
-    /// As in [`Checkpoint`]. Requests have this step, so physics with a later effect only replies.
+    /// As in [`Checkpoint`]. Requests have this step and a past deadline, so that the physics only replies.
     stale_step: Option<u64>,
     adopted_effects: AdoptedEffects,
+    /// The first release that this boot has started, which no replica can have adopted.
+    first_release: Option<Sequence>,
     /// Whether it has started from a replica or a disk, whose step can be of any age.
     pub may_trail_physics: bool,
     /// The last revision of the devices' memory that is on this host's disk.
@@ -217,6 +219,7 @@ impl RealTimeAirframe {
             has_physics_survived: false,
             stale_step,
             adopted_effects: checkpoint.adopted_effects,
+            first_release: None,
             may_trail_physics: false,
             frame: None,
             new_output_frame: None,
@@ -392,6 +395,10 @@ impl RealTimeAirframe {
         self.devices.memory.postpone_effect(*frame);
         (self.effect_deadline_ns, self.unsent_step) = (actuation.deadline_ns, None);
         self.prepared_effect = None;
+        if let Event::Effect { action: CommandAction::ReleaseCargo, sequence, .. } = event {
+            self.first_release.get_or_insert(sequence);
+            self.adopted_effects.later_release.get_or_insert(sequence);
+        }
         // A checkpoint without `unsent_step` precedes the built-in model's effect, and follows the request to a server.
         if self.external.is_none() {
             self.store_checkpoint(Replication::Background, actions);
@@ -423,7 +430,8 @@ impl RealTimeAirframe {
     /// Takes the effects and the session of `replica`, if this airframe has started without them. Returns false if that
     /// must wait for the effect in progress.
     pub fn merge_replica(&mut self, replica: &Checkpoint, actions: &mut Vec<AirframeAction>) -> bool {
-        let own = self.create_checkpoint(false);
+        let (own, replica) = (self.create_checkpoint(false), &mut replica.clone());
+        replica.adopted_effects.later_release = replica.adopted_effects.later_release.or(self.first_release);
         let (lacks_effects, lacks_session) = (own.lacks_effects(replica), own.must_yield_session(replica));
         if !lacks_effects && !lacks_session {
             return true;
@@ -474,7 +482,8 @@ impl RealTimeAirframe {
         if self.prepared_effect.is_none() {
             self.step = physics.find_next_step(reply, self.step).unwrap_or(self.step);
         }
-        if self.stale_step.take_if(|_| physics.is_step_known()).is_some_and(|stale_step| reply.step > stale_step)
+        if self.stale_step.take_if(|_| physics.is_step_known()).is_some()
+            && reply.step > 0
             && let Some(applied) = reply.applied_effects
             && let has_last_failed = reply.failed_effect == Some(applied.effect_count)
             && self.devices.memory.adopt_effects(&mut self.adopted_effects, applied, has_last_failed)
@@ -488,6 +497,13 @@ impl RealTimeAirframe {
                 let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
                 self.effect = Some(EffectState::Answered { has_failed });
                 self.confirm_effect(actions);
+            }
+            // P2: the server repeats `failed_effect`, which would also fail a later effect with that number.
+            if let Some(failed_effect) = reply.failed_effect.filter(|&number| number <= MAX_STEP / 2)
+                && !self.devices.has_unconfirmed_effect()
+            {
+                let effects = &mut self.devices.memory.effects;
+                effects.effect_count = effects.effect_count.max(failed_effect);
             }
         }
     }
@@ -651,6 +667,8 @@ impl RealTimeAirframe {
         let deadlines = RequestDeadlines {
             controls_ns: self.is_surface_driven().then_some(self.output_expiry_ns),
             effect_ns: (effects != memory.get_confirmed_effects()).then_some(self.effect_deadline_ns),
+            // No server applies step 0.
+            is_query: self.stale_step.is_some() && step > 0,
         };
         actions.push(match &mut self.external {
             Some(physics) => AirframeAction::RequestPhysics(physics.create_request(

@@ -221,6 +221,22 @@ fn p2_valve_is_adopted_only_from_physics_that_has_applied_a_later_effect_on_it()
     }
 }
 
+#[test]
+fn p2_stale_start_only_queries_the_physics_and_adopts_its_releases_at_any_step_and_effect_count() {
+    let effects = Discretes { effect_count: 3, release_count: 1, is_fuel_cut: false };
+    let devices = DiscreteMemory::default().replace_effects(effects);
+    let checkpoint = Checkpoint { devices, is_final: false, stale_step: Some(FIRST_STEP), ..create_checkpoint() };
+    let (mut airframe, mut actions) = (resume_airframe(checkpoint), Vec::new());
+    airframe.poll_timers(<_>::default(), &mut actions);
+    let reply = json!({
+        "version": 1, "session": 0, "step": FIRST_STEP - 1, "quantities": Quantities::default(),
+        "applied_effects": Discretes { release_count: 2, ..effects },
+    });
+    airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
+    assert_eq!(airframe.devices.memory.effects.release_count, 2);
+    assert!(list_requests(&actions)[0]["deadline_s"].as_f64().unwrap() < 0.0);
+}
+
 fn answer_with_clock(airframe: &mut RealTimeAirframe, clock_s: f64, host_ns: i64) {
     let quantities = Quantities::default();
     let reply =

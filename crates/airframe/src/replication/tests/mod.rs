@@ -1,6 +1,7 @@
 //! The airframe's recovery under loss, partitions, restarts, and stale or empty disks.
 
 mod flight;
+mod level_checker;
 mod world;
 
 use gerrow_law::driver::ExecutionStatus::{self, Executed, InProgress, NotExecuted, Unknown};
@@ -55,9 +56,9 @@ fn get_levels(flight: &Flight) -> (u64, u64, bool) {
 /// Runs `run_seed` for each seed below `GERROW_SEED_COUNT`, or else `default_count`.
 fn run_seeds(default_count: u64, run_seed: fn(u64)) {
     let seed_count = std::env::var("GERROW_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
-        assert!(std::panic::catch_unwind(|| run_seed(seed)).is_ok(), "seed {seed} failed");
-    }
+    let failed_seeds =
+        Vec::from_iter((0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err()));
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 
 #[test]
@@ -102,13 +103,14 @@ fn p2_fault_of_one_machine_undoes_no_effect_and_leaves_no_outcome_unknown() {
 fn p2_no_answer_is_wrong_under_any_faults_and_commands_execute_after_them() {
     run_seeds(96, |seed| {
         let placements = [&BARRIER_PLACEMENTS[..], &[TWO_HOSTS_ONE_LANE, ONE_HOST]].concat();
-        run_any_faults(start_flight(seed, placements[seed as usize % placements.len()]));
+        run_any_faults(start_flight(seed, placements[seed as usize % placements.len()]), |_| {});
     });
 }
 
-fn run_any_faults(mut flight: Flight) {
+fn run_any_faults(mut flight: Flight, inject_physics_fault: fn(&mut Flight)) {
     (flight.world.loss, flight.world.physics_loss) = (0.2, 0.1);
     for _ in 0..40 {
+        inject_physics_fault(&mut flight);
         let (hosts, world) = (flight.world.list_hosts(), &mut flight.world);
         let [host, other] = [(); 2].map(|()| *hosts.choose(&mut world.random).unwrap());
         let restart = *RESTARTS.choose(&mut world.random).unwrap();
@@ -265,8 +267,175 @@ fn p2_levels_of_physics_that_reports_its_effects_change_only_by_an_effect_under_
         let placements = [&BARRIER_PLACEMENTS[..], &[TWO_HOSTS_ONE_LANE, ONE_HOST]].concat();
         let mut flight = start_flight(seed, placements[seed as usize % placements.len()]);
         flight.world.has_applied_effects = true;
-        run_any_faults(flight);
+        run_any_faults(flight, |_| {});
     });
+}
+
+#[test]
+fn p2_levels_keep_every_stored_effect_although_the_physics_restarts_and_fails_effects() {
+    run_seeds(96, |seed| {
+        let placements = [ONE_HOST, TWO_HOSTS_ONE_LANE, ([0, 1, 2], &[0, 1, 2]), FIVE_HOSTS];
+        let mut flight = start_flight(seed, placements[seed as usize % placements.len()]);
+        flight.world.has_applied_effects = true;
+        flight.world.physics.keeps_failed_effect = flight.world.random.random();
+        run_any_faults(flight, restart_physics_or_fail_effect);
+    });
+}
+
+#[test]
+fn p2_late_replicas_add_each_effect_once_after_power_cuts_and_stale_starts() {
+    run_seeds(96, |seed| {
+        let placements = [TWO_HOSTS_ONE_LANE, ([0, 1, 2], &[0, 1, 2]), FIVE_HOSTS];
+        let mut flight = start_flight(seed, placements[seed as usize % placements.len()]);
+        (flight.world.has_applied_effects, flight.world.loss) = (true, 0.2);
+        flight.world.physics.keeps_failed_effect = flight.world.random.random();
+        for _ in 0..8 {
+            flight.world.back_up_disks();
+            run_load(&mut flight, 100, |_| {});
+            restart_physics_or_fail_effect(&mut flight);
+            let (hosts, world) = (flight.world.list_hosts(), &mut flight.world);
+            let restart = *RESTARTS.choose(&mut world.random).unwrap();
+            let late_host = *hosts[1..].choose(&mut world.random).unwrap();
+            world.stop_host(AIRFRAME_HOST, restart);
+            hosts[1..].iter().for_each(|&host| world.stop_host(host, Restart::KeptDisk));
+            hosts.iter().filter(|&&host| host != late_host).for_each(|&host| world.start_host(host));
+            flight.advance_time(1500);
+            run_load(&mut flight, 200, |_| {});
+            if flight.world.random.random_bool(0.8) {
+                flight.world.start_hosts();
+                run_load(&mut flight, 300, |_| {});
+            }
+        }
+    });
+}
+
+/// Returns before the airframe has the reply with the failure, so that the next fault can precede that.
+fn restart_physics_or_fail_effect(flight: &mut Flight) {
+    if flight.world.random.random_bool(0.3) {
+        flight.world.physics.restart_server();
+    }
+    let earlier_failure = flight.world.physics.failed_effect;
+    flight.world.physics.fails_effects = flight.world.random.random_bool(0.3);
+    for _ in 0..100 {
+        if flight.world.physics.fails_effects && flight.world.physics.failed_effect == earlier_failure {
+            run_load(flight, 2, |_| {});
+        }
+    }
+    flight.world.physics.fails_effects = false;
+}
+
+/// Every host loses power. The airframe's host and `replica_hosts` start again.
+fn restart_hosts(flight: &mut Flight, airframe_restart: Restart, replica_hosts: &[usize]) {
+    flight.lose_actuation();
+    flight.world.list_hosts().into_iter().for_each(|host| flight.world.stop_host(host, Restart::KeptDisk));
+    flight.world.stop_host(AIRFRAME_HOST, airframe_restart);
+    replica_hosts.iter().chain(&[AIRFRAME_HOST]).for_each(|&host| flight.world.start_host(host));
+    flight.advance_time(2000);
+    flight.expiry_probability = 0.0;
+}
+
+#[test]
+fn p2_adopted_release_hides_no_release_after_a_stale_start_on_restarted_physics() {
+    for is_adoption_in_backup in [true, false] {
+        let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
+        (flight.has_setpoints, flight.world.has_applied_effects) = (false, true);
+        flight.world.back_up_disks();
+        flight.submit_command(ReleaseCargo);
+        flight.advance_until(|flight| flight.world.physics.release_count == 1);
+        restart_hosts(&mut flight, Restart::KeptDisk, &[1]);
+        if is_adoption_in_backup {
+            flight.world.back_up_disks();
+        }
+        flight.execute_command(ReleaseCargo);
+        flight.world.physics.restart_server();
+        restart_hosts(&mut flight, Restart::StaleDisk, &[]);
+        flight.execute_command(ReleaseCargo);
+        restart_hosts(&mut flight, Restart::KeptDisk, &[1]);
+        assert_eq!(flight.world.physics.release_count, 3, "is_adoption_in_backup = {is_adoption_in_backup}");
+    }
+}
+
+/// The replica has adopted one release, and the airframe executes another after a start without it.
+fn check_release_after_lost_adoption(restarts_before_merge: bool) {
+    let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
+    (flight.has_setpoints, flight.world.has_applied_effects) = (false, true);
+    flight.world.back_up_disks();
+    flight.submit_command(ReleaseCargo);
+    flight.advance_until(|flight| flight.world.physics.release_count == 1);
+    restart_hosts(&mut flight, Restart::KeptDisk, &[1]);
+    flight.world.physics.restart_server();
+    restart_hosts(&mut flight, Restart::StaleDisk, &[]);
+    flight.execute_command(ReleaseCargo);
+    if restarts_before_merge {
+        flight.world.stop_host(AIRFRAME_HOST, Restart::KeptDisk);
+    }
+    flight.world.start_hosts();
+    flight.advance_time(2000);
+    assert_eq!(flight.world.physics.release_count, 2, "the adopted release is omitted");
+}
+
+#[test]
+fn p2_release_that_a_late_replica_has_adopted_is_added_to_those_of_this_boot() {
+    check_release_after_lost_adoption(false);
+}
+
+/// An expected failure: see journal/bug-391-forked-copy-moves-valve.md.
+#[test]
+#[should_panic = "the adopted release is omitted"]
+fn p2_release_that_a_late_replica_has_adopted_is_added_to_those_of_an_earlier_boot() {
+    check_release_after_lost_adoption(true);
+}
+
+/// An expected failure: see journal/bug-391-forked-copy-moves-valve.md.
+#[test]
+#[should_panic = "the last fuel cut is undone"]
+fn p2_valve_keeps_its_level_after_two_stale_starts_from_different_histories() {
+    let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
+    (flight.has_setpoints, flight.world.has_applied_effects) = (false, true);
+    flight.world.back_up_disks();
+    [CutFuelValve, RestartEngine].into_iter().for_each(|action| _ = flight.execute_command(action));
+    flight.world.physics.restart_server();
+    restart_hosts(&mut flight, Restart::StaleDisk, &[]);
+    assert_eq!((flight.execute_command(CutFuelValve), flight.world.physics.is_fuel_cut), (InProgress, true));
+    restart_hosts(&mut flight, Restart::EmptyDisk, &[1]);
+    assert!(flight.world.physics.is_fuel_cut, "the last fuel cut is undone");
+}
+
+#[test]
+fn p2_number_of_a_failed_effect_is_not_reused_after_a_power_cut() {
+    for has_applied_effects in [true, false] {
+        let mut flight = start_flight(0, ONE_HOST);
+        flight.world.has_applied_effects = has_applied_effects;
+        (flight.world.physics.fails_effects, flight.world.physics.keeps_failed_effect) = (true, true);
+        flight.submit_command(ReleaseCargo);
+        flight.advance_until(|flight| flight.world.physics.failed_effect.is_some());
+        flight.world.physics.fails_effects = false;
+        restart_hosts(&mut flight, Restart::KeptDisk, &[]);
+        assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+    }
+}
+
+#[test]
+fn p2_late_replica_restores_an_acknowledged_effect_that_the_other_copies_hold_as_unconfirmed() {
+    for (action, expected) in [(CutFuelValve, (1, true)), (ReleaseCargo, (2, false))] {
+        let mut flight = start_flight(0, ([0, 1, 2], &[0, 1, 2]));
+        flight.has_setpoints = false;
+        flight.submit_command(action);
+        flight.advance_until(|flight| !flight.world.physics.effects.is_empty());
+        cut_links(&mut flight.world, [2]);
+        flight.advance_until(Flight::is_idle);
+        assert!(matches!(flight.outcomes[..], [(_, Executed { .. })]));
+        flight.world.cuts.clear();
+        flight.world.stop_host(1, Restart::KeptDisk);
+        flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
+        flight.world.stop_host(2, Restart::Process);
+        [2, AIRFRAME_HOST].into_iter().for_each(|host| flight.world.start_host(host));
+        flight.advance_time(2000);
+        assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+        flight.world.start_hosts();
+        flight.advance_time(500);
+        assert_eq!((flight.world.physics.release_count, flight.world.physics.is_fuel_cut), expected);
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value, json};
 
 use super::super::*;
+use super::level_checker::LevelChecker;
 use crate::signals::{Discretes, Quantities};
 
 pub const STEP_NS: i64 = 2_000_000;
@@ -40,18 +41,42 @@ pub struct Host {
 #[derive(Default)]
 pub struct Physics {
     pub session: u64,
-    session_count: u32,
     pub step: u64,
     effect_count: u64,
-    failed_effect: Option<u64>,
+    pub failed_effect: Option<u64>,
+    has_last_failed: bool,
+    /// Whether it fails every new effect.
+    pub fails_effects: bool,
+    /// Whether `failed_effect` outlasts a later effect.
+    pub keeps_failed_effect: bool,
+    /// The boots whose levels this model has taken, and the `effect_count` of the first levels.
+    pub boots: BTreeSet<u64>,
+    pub first_effect_count: Option<u64>,
     pub release_count: u64,
     pub is_fuel_cut: bool,
     /// The sequence number of each effect that has occurred.
     pub effects: Vec<Sequence>,
+    /// The index in `effects` of the first one on this model.
+    pub first_effect_index: usize,
+    /// The last effect before each restart of the server. If its reply was lost, the next model fails it.
+    pub interrupted_effects: BTreeSet<Sequence>,
     /// Each value that the throttle has had.
     pub throttles: BTreeSet<u64>,
     /// Whether the last request had the safe output.
     pub is_safe: bool,
+}
+
+impl Physics {
+    pub fn restart_server(&mut self) {
+        self.interrupted_effects.extend(self.effects.last());
+        self.restart_model();
+    }
+
+    fn restart_model(&mut self) {
+        (self.step, self.effect_count, self.failed_effect, self.has_last_failed) = <_>::default();
+        (self.release_count, self.is_fuel_cut, self.boots, self.first_effect_count) = <_>::default();
+        self.first_effect_index = self.effects.len();
+    }
 }
 
 pub struct World {
@@ -75,6 +100,7 @@ pub struct World {
     pub physics: Physics,
     physics_replies: VecDeque<Value>,
     last_started: Sequence,
+    checker: LevelChecker,
     pub replies: Vec<DiscreteReply>,
     pub reports: Vec<SurfaceReport>,
 }
@@ -108,6 +134,7 @@ impl World {
             physics: Physics::default(),
             physics_replies: VecDeque::new(),
             last_started: Sequence(0),
+            checker: LevelChecker::default(),
             replies: Vec::new(),
             reports: Vec::new(),
         }
@@ -164,6 +191,8 @@ impl World {
                 boot: self.random.random(),
             };
             let local = LocalCopies { stored: host.cached.clone(), shared: host.shared.clone(), successor: None };
+            (self.checker.boot, self.checker.received_copies) = (setup.boot, BTreeMap::new());
+            self.checker.merged_copies = host.cached.iter().chain(&host.shared).cloned().collect();
             let initial = Checkpoint::create_initial(law.get_description(), 1, 0);
             let initial = Checkpoint { session: self.random.random(), ..initial };
             self.airframe = Some(ReplicatedAirframe::new(setup, local, initial));
@@ -186,6 +215,11 @@ impl World {
         }
         for (index, reply) in std::mem::take(&mut self.replica_replies) {
             if self.is_delivered(index, AIRFRAME_HOST) {
+                if let ReplicaReply::State { boot, checkpoint, .. } = &reply
+                    && *boot == self.checker.boot
+                {
+                    self.checker.received_copies.insert(index, checkpoint.as_deref().cloned());
+                }
                 self.call_airframe(|airframe, time, actions| {
                     airframe.handle_replica_reply((index, reply), time, actions)
                 });
@@ -208,7 +242,8 @@ impl World {
         let (Some(airframe), mut actions) = (&mut self.airframe, Vec::new()) else { return };
         call(airframe, DeviceTime { host_ns: self.now_ns, running_ns: self.running_ns }, &mut actions);
         for action in &actions {
-            if let AirframeAction::Record(Event::Effect { sequence, .. }) = action {
+            if let AirframeAction::Record(Event::Effect { sequence, action, .. }) = action {
+                self.checker.started_effects.insert(*sequence, (*action, self.checker.boot));
                 self.last_started = *sequence;
             }
         }
@@ -219,7 +254,12 @@ impl World {
                     host.shared = Some(*checkpoint.clone());
                     host.writes.extend((!checkpoint.is_tentative).then_some((*checkpoint, is_synced)));
                 }
-                AirframeAction::RequestReplica(index, request) => self.requests.push_back((index, request)),
+                AirframeAction::RequestReplica(index, request) => {
+                    if matches!(request, ReplicaRequest::Write { .. }) {
+                        self.checker.merged_copies.extend(self.checker.received_copies.remove(&index).flatten());
+                    }
+                    self.requests.push_back((index, request));
+                }
                 AirframeAction::RequestPhysics(request) => self.serve_physics(&json!(request)),
                 AirframeAction::Reply(_, reply) => self.replies.push(reply),
                 AirframeAction::PublishReport(report) => self.reports.push(*report),
@@ -256,36 +296,34 @@ impl World {
         let get_number = |key: &str| request[key].as_u64().unwrap();
         let is_late = |key: &str| request[key].as_f64().is_some_and(|deadline_s| clock_s >= deadline_s);
         if physics.session != get_number("session") {
-            (physics.session, physics.step, physics.effect_count) = (get_number("session"), 0, 0);
-            physics.failed_effect = None;
-            physics.session_count += 1;
+            physics.restart_model();
+            physics.session = get_number("session");
         }
         if get_number("step") > physics.step && !is_late("deadline_s") {
             let is_unconfirmed = request.get("effect_deadline_s").is_some();
-            if self.has_applied_effects && physics.session_count == 1 && physics.step > 0 && !is_unconfirmed {
-                let levels = (get_number("release_count"), request["is_fuel_cut"] == true);
-                assert_eq!(
-                    levels,
-                    (physics.release_count, physics.is_fuel_cut),
-                    "the levels changed without an effect"
-                );
+            let levels = (get_number("release_count"), request["is_fuel_cut"] == true);
+            if self.has_applied_effects && !is_unconfirmed {
+                self.checker.check_levels(levels, physics, self.hosts[&AIRFRAME_HOST].shared.as_ref().unwrap());
             }
             (physics.step, physics.is_safe) = (get_number("step"), request.get("deadline_s").is_none());
             physics.throttles.insert(request["controls"]["throttle"].as_f64().unwrap() as u64);
             if std::mem::replace(&mut physics.effect_count, get_number("effect_count")) != physics.effect_count {
-                physics.failed_effect = is_late("effect_deadline_s").then_some(physics.effect_count);
-                physics
-                    .effects
-                    .extend((is_unconfirmed && physics.failed_effect.is_none()).then_some(self.last_started));
+                let has_failed = is_late("effect_deadline_s") || is_unconfirmed && physics.fails_effects;
+                let earlier_failure = physics.failed_effect.filter(|_| physics.keeps_failed_effect);
+                physics.failed_effect = has_failed.then_some(physics.effect_count).or(earlier_failure);
+                physics.has_last_failed = has_failed;
+                physics.effects.extend((is_unconfirmed && !has_failed).then_some(self.last_started));
             }
-            if !is_unconfirmed || physics.failed_effect.is_none() {
-                (physics.release_count, physics.is_fuel_cut) =
-                    (get_number("release_count"), request["is_fuel_cut"] == true);
+            if !is_unconfirmed || !physics.has_last_failed {
+                (physics.release_count, physics.is_fuel_cut) = levels;
+                physics.boots.insert(self.checker.boot);
+                physics.first_effect_count.get_or_insert(physics.effect_count);
             }
         }
         let Physics { effect_count, release_count, is_fuel_cut, .. } = *physics;
+        let has_levels = physics.first_effect_count.is_some();
         let applied_effects =
-            self.has_applied_effects.then_some(Discretes { effect_count, release_count, is_fuel_cut });
+            (self.has_applied_effects && has_levels).then_some(Discretes { effect_count, release_count, is_fuel_cut });
         self.physics_replies.push_back(json!({
             "version": 1, "session": physics.session, "step": physics.step, "clock_s": clock_s,
             "failed_effect": physics.failed_effect, "quantities": Quantities::default(),
