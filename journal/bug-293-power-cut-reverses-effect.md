@@ -21,17 +21,21 @@ and any other failed it. The script and the test passed. A tester then found thr
 **Why there is no fix without the key.** A synced intent is the same on the disk whether the power failed just before the request or just after it. A server without `effect_count` gives the same replies in both runs, since
 ordinary frames advance its step too. The next request must carry levels: the old ones reverse the effect in one run, and the new ones start it late in the other. The airframe can't tell which kind of server it has.
 
-**Fix.** Only the server knows whether it got the request, so its reply now says so. A start without proof repeats its stored step, which a server with a later effect only answers, and adopts the effects that it lacks.
+**Fix.** Only the server knows whether it got the request, so its reply now says so. A start without proof repeats its stored step with a past deadline, so that the server only answers, and adopts the effects that it lacks.
 Nothing is sent that the server doesn't already have, so nothing starts late. The command stays `unknown`, since the reply doesn't name it.
 
 | Rule | Otherwise |
 |---|---|
 | The stored step stays in the checkpoint until the server replies. | A second restart sends a higher step with the old levels. |
-| A late replica's releases count against the adopted ones. | One release is added twice. The total can now be too low instead, but only after a stale start on physics that has restarted too. |
+| A late replica's releases count against the adopted ones. | One release is added twice. [Bug 371](bug-371-adopted-release-hides-later-release.md) limits this rule. |
+| The query is late on any clock, and releases are adopted at any step and `effect_count`. | A copy whose step or count is ahead of restarted physics takes releases back. |
 | The valve is adopted only if a lost effect was neither a release nor failed. | A restarted server's initial valve replaces an acknowledged fuel cut. |
 
-**Tests.** `p2_power_cut_of_every_host_changes_no_level…`, `p2_unsynced_effect_survives_a_second_restart…`, `p2_valve_is_adopted_only…` and the seeded `p2_levels_of_physics_that_reports_its_effects…`. The last one
-checks a server's first session only: across sessions, which begin on empty disks, the levels jumped in 14 of 3,000 seeds. Script: `power_cut_undoes_unconfirmed_effect --applied-effects`.
+**Tests.** `p2_power_cut_of_every_host_changes_no_level…`, `p2_unsynced_effect_survives_a_second_restart…`, `p2_valve_is_adopted_only…` and the seeded `p2_levels_of_physics_that_reports_its_effects…`. Script: `power_cut_undoes_unconfirmed_effect --applied-effects`.
+
+The seeded test first checked a server's first session only, since the levels jumped in 14 of 3,000 seeds across sessions. Its server kept the old levels in a new session, unlike the bridge. With that corrected, and bugs 370 to 372 and 390 fixed,
+4 of 3,000 seeds jumped, each by a merge of confirmed effects. In one a replica restored a fuel cut. In three, the restored backup of a session that had begun without all replicas added its releases, as such a session must.
+The test now covers every session: a level may change without an effect only to restore a real one.
 
 **Cost.** Up to 31 bytes in the checkpoint. After a start without proof, the physics advances one reply later.
 

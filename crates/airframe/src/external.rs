@@ -125,6 +125,10 @@ impl ExternalPhysics {
         self.min_step.is_some()
     }
 
+    pub fn has_accepted_reply(&self) -> bool {
+        self.answered_step.is_some()
+    }
+
     pub fn start_timeout(&mut self, now_ns: i64) {
         self.answered_ns = Some(now_ns);
     }

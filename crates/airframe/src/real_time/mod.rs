@@ -491,6 +491,7 @@ impl RealTimeAirframe {
             self.effect = None;
             return self.store_checkpoint(Replication::Synced, actions);
         }
+        let may_lack_failure = !physics.has_accepted_reply();
         if physics.accept_reply(reply, self.step, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
             if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
@@ -498,8 +499,9 @@ impl RealTimeAirframe {
                 self.effect = Some(EffectState::Answered { has_failed });
                 self.confirm_effect(actions);
             }
-            // P2: the server repeats `failed_effect`, which would also fail a later effect with that number.
+            // P2: the server repeats an earlier boot's `failed_effect`, which would also fail a new effect with that number.
             if let Some(failed_effect) = reply.failed_effect.filter(|&number| number <= MAX_STEP / 2)
+                && may_lack_failure
                 && !self.devices.has_unconfirmed_effect()
             {
                 let effects = &mut self.devices.memory.effects;
