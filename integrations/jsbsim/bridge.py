@@ -197,7 +197,8 @@ class Bridge:
             "release_count": aircraft.release_count,
             "is_fuel_cut": aircraft.is_fuel_cut,
         }
-        return json.dumps(reply | outcome | ({"applied_effects": applied_effects} if aircraft.has_levels else {})).encode()
+        levels = {"applied_effects": applied_effects} if aircraft.has_levels else {}
+        return json.dumps(reply | outcome | levels).encode()
 
     def log_row(self, row: dict[str, float]) -> None:
         if self.log_writer:
