@@ -19,9 +19,10 @@ use crate::layout::GenerationV4;
 use crate::{Fleet, Generation, ProcessId};
 
 /// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings,
-/// version 2 lacks the fleet ID, and version 3 the generation. Version 4 has a [`GenerationV4`].
+/// version 2 lacks the fleet ID, and version 3 the generation. Version 4 has a [`GenerationV4`], and version 5 lacks only one
+/// variant of the generation's `dropped_hosts`.
 const MAGIC: &[u8] = b"gerrow keys\n";
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const SECRET_COPY_VERSION: u8 = 1;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 

@@ -33,8 +33,17 @@ pub struct Generation {
     pub(crate) layouts: Vec<LayoutSummary>,
     /// Whether the fleet had keys before the first of `layouts`.
     pub(crate) has_unknown_predecessor: bool,
-    /// Whether those keys may have been for a host that the first of `layouts` lacks.
-    pub(crate) may_have_dropped_hosts: bool,
+    pub(crate) dropped_hosts: DroppedHosts,
+}
+
+/// How many hosts of an unknown predecessor the first known layout lacks. A key file of version 5 has a `bool` here, whose
+/// encoding is that of the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DroppedHosts {
+    Zero,
+    AnyNumber,
+    /// One of three or more, so a flight has left data on a remaining host too.
+    One,
 }
 
 /// What a host tells the others about its directory.
@@ -109,8 +118,12 @@ impl Generation {
         };
         // A host whose data is from an unknown layout compares that itself, and is not heard if it refuses to start.
         let has_no_stranded_data = || {
-            !self.has_unknown_predecessor
-                || has_heard_all && (!self.may_have_dropped_hosts || has_quorums(&|status| status.has_data, false))
+            let needs_no_dropped_host = || match self.dropped_hosts {
+                DroppedHosts::Zero => true,
+                DroppedHosts::One if iter_heard().all(|status| !status.has_data) => true,
+                DroppedHosts::One | DroppedHosts::AnyNumber => has_quorums(&|status| status.has_data, false),
+            };
+            !self.has_unknown_predecessor || has_heard_all && needs_no_dropped_host()
         };
         has_completed_layout()
             || has_moved_data()
@@ -165,7 +178,7 @@ impl From<GenerationV4> for Generation {
         Self {
             layouts: earlier.chain(surviving).collect(),
             has_unknown_predecessor: old.has_unknown_predecessor,
-            may_have_dropped_hosts: false,
+            dropped_hosts: DroppedHosts::Zero,
         }
     }
 }

@@ -13,13 +13,14 @@ use anyhow::{Context, Result, ensure};
 use gerrow_record::Topology;
 use serde::{Deserialize, Serialize};
 
-use super::generation::LayoutSummary;
+use super::generation::{DroppedHosts, LayoutSummary};
 use super::{Generation, Memory, find_journal_index};
 use crate::keys::replace_file;
 use crate::{ApiAddress, DEFAULT_BASE_PORT, Fleet, GatewaySettings};
 
 /// In version 1, consecutive layouts could share a generation, and the data of removed aircraft had no fixed hosts.
-const VERSION: u32 = 2;
+/// Version 2 lacks `has_one_dropped_host`.
+const VERSION: u32 = 3;
 
 /// The values of a fleet file that decide where data is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +136,9 @@ pub struct LayoutHistory {
     /// Whether those keys may have been for a host that the first entry lacks.
     #[serde(default, alias = "has_dropped_hosts")]
     may_have_dropped_hosts: bool,
+    /// See [`DroppedHosts::One`].
+    #[serde(default)]
+    has_one_dropped_host: bool,
     /// Oldest first.
     #[serde(default, rename = "layout")]
     entries: Vec<Entry>,
@@ -142,7 +146,13 @@ pub struct LayoutHistory {
 
 impl LayoutHistory {
     pub fn new(has_unknown_predecessor: bool) -> Self {
-        Self { version: VERSION, has_unknown_predecessor, may_have_dropped_hosts: false, entries: Vec::new() }
+        Self {
+            version: VERSION,
+            has_unknown_predecessor,
+            may_have_dropped_hosts: false,
+            has_one_dropped_host: false,
+            entries: Vec::new(),
+        }
     }
 
     /// Returns the history of a fleet whose earlier layouts are unknown. The key files that are still in `key_directory`
@@ -151,7 +161,12 @@ impl LayoutHistory {
         let paths = key_directory.and_then(|directory| list_key_files(directory).ok()).unwrap_or_default();
         let is_dropped =
             |path: &PathBuf| path.file_stem().is_some_and(|host| fleet.find_host(&host.to_string_lossy()).is_none());
-        Self { may_have_dropped_hosts: paths.is_empty() || paths.iter().any(is_dropped), ..Self::new(true) }
+        let dropped_count = paths.iter().filter(|path| is_dropped(path)).count();
+        Self {
+            may_have_dropped_hosts: paths.is_empty() || dropped_count > 0,
+            has_one_dropped_host: dropped_count == 1 && paths.len() >= 3,
+            ..Self::new(true)
+        }
     }
 
     pub fn get_path(fleet_file: &Path) -> PathBuf {
@@ -178,7 +193,7 @@ impl LayoutHistory {
             if history.version == 1 {
                 history.migrate_version_1();
             }
-            Ok(Some(history))
+            Ok(Some(Self { version: VERSION, ..history }))
         };
         parse_file().with_context(|| format!("cannot read {}; restore it, or move it away", path.display()))
     }
@@ -192,7 +207,6 @@ impl LayoutHistory {
             };
             self.entries[index].has_displaced_data = self.entries[..index].iter().any(has_other_hosts);
         }
-        self.version = VERSION;
     }
 
     pub fn write_file(&self, path: &Path) -> Result<()> {
@@ -278,7 +292,11 @@ impl LayoutHistory {
         Generation {
             layouts: self.entries.iter().enumerate().map(summarize_entry).collect(),
             has_unknown_predecessor: self.has_unknown_predecessor,
-            may_have_dropped_hosts: self.may_have_dropped_hosts,
+            dropped_hosts: match (self.may_have_dropped_hosts, self.has_one_dropped_host) {
+                (false, _) => DroppedHosts::Zero,
+                (true, true) => DroppedHosts::One,
+                (true, false) => DroppedHosts::AnyNumber,
+            },
         }
     }
 }

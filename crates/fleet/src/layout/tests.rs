@@ -1,7 +1,7 @@
 use gerrow_record::FlightKind;
 use tempfile::TempDir;
 
-use super::generation::LayoutSummary;
+use super::generation::{DroppedHosts, LayoutSummary};
 use super::*;
 use crate::HostKeys;
 use crate::supervisor::SupervisorConfig;
@@ -108,7 +108,7 @@ fn blank_host_waits_until_every_host_has_its_data_or_the_earlier_layout_never_fl
             ..LayoutSummary::default()
         };
         let layouts = survivals.into_iter().chain([true]).enumerate().map(create_layout).collect();
-        Generation { layouts, has_unknown_predecessor: false, may_have_dropped_hosts: false }
+        Generation { layouts, has_unknown_predecessor: false, dropped_hosts: DroppedHosts::Zero }
     };
     let (grown, replaced) = (create_generation([false, true], &[0, 1, 2]), create_generation([false, true], &[]));
     let corrected = create_generation([true, false], &[0, 1, 2]);
@@ -446,9 +446,38 @@ fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
     }
 }
 
-/// An expected failure (journal/bug-173-first-change-after-upgrade.md).
+/// Commit e265c804 wrote the fixtures, for one host, from a secret without key files beside it.
 #[test]
-#[should_panic(expected = "the blank hosts wait")]
+fn key_file_of_version_5_and_its_history_still_make_a_blank_host_wait() {
+    let directory = tempfile::tempdir().unwrap();
+    let [history_path, key_path] = ["layouts", "keys"].map(|name| directory.path().join(name));
+    fs::write(&history_path, include_str!("../../fixtures/version-2.layouts")).unwrap();
+    crate::keys::create_private_file(&key_path, include_bytes!("../../fixtures/version-5.keys")).unwrap();
+    let history = LayoutHistory::read_file(&history_path).unwrap().unwrap();
+    let generation = HostKeys::read_file(&key_path).unwrap().generation.unwrap();
+    assert_eq!(generation, history.compute_generation());
+    assert!(!generation.is_change_complete(&history.get_fleet(0), &[create_status(None, false)]));
+}
+
+#[test]
+fn unknown_layout_with_one_host_replaced_waits_if_it_may_have_flown() {
+    let (blank, flown) = (create_status(None, false), create_status(None, true));
+    for (name, statuses) in [
+        ("a remaining host has data", &[&flown, &blank, &blank][..]),
+        ("a remaining host is unheard", &[&None, &blank, &blank]),
+        ("the only remaining host may have lost its disk", &[&blank, &blank]),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        (0..statuses.len()).for_each(|index| fs::write(directory.path().join(format!("h{index}.keys")), "").unwrap());
+        let fleet = parse_fleet(1, (0..statuses.len() - 1).chain([14]), ONE_GATEWAY);
+        let mut history = LayoutHistory::from_key_directory(Some(directory.path()), &fleet);
+        history.add_layout(&fleet).unwrap();
+        let statuses = Vec::from_iter(statuses.iter().copied().cloned());
+        assert!(!history.compute_generation().is_change_complete(&fleet, &statuses), "{name}");
+    }
+}
+
+#[test]
 fn unknown_layout_that_never_flew_starts_with_one_host_replaced() {
     let directory = tempfile::tempdir().unwrap();
     (0..5).for_each(|index| fs::write(directory.path().join(format!("h{index}.keys")), "").unwrap());
