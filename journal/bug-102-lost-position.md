@@ -34,8 +34,12 @@ The same report notes that a start serves before its check of the journal has en
 **Cost.** During that check, each such request reads a whole table. Four run at once, and a further one gets 429 after 1 s. They have their own permits, so no command waits for them.
 
 **Still open.** An index that is damaged while the gateway runs can hide a row from a search until the next daily check (`search_before_check_ends --while-running`). The MAVLink adapter's own searches
-also rely on the indexes during the start's check, since a fuel cut can't wait for a scan. A fix exists, but none of these was attempted:
+also rely on the indexes during the start's check, since a fuel cut can't wait for a scan.
 
-- A scan for every search takes a time that grows with the journal, which is never shortened.
+**Failed attempt: a scan for every search.** `measure_requests_with_a_million_commands` ran that variant, in the dev profile on shared cores. The medians of its searches were 0.14 to 2.5 s, and the slowest took 3.1 s, past
+the clients' timeout of 3 s. A fleet of 400 stores a million commands in 33 hours and deletes none, so searches of an intact journal would fail for good within days. The adapter searches before each fuel cut.
+
+Two other fixes need a new format of the journal, and were not built:
+
 - A second copy of each of the ten indexes keeps searches bounded. It needs a new version of the journal, and nearly doubles the pages that a commit writes.
 - SQLite offers a checksum on each page as a C extension that the bundled source lacks. A VFS of our own needs `unsafe` code and a new page format.

@@ -15,7 +15,9 @@ heard, and those with data hold a quorum of each aircraft's memories.
 **Test.** `unknown_layout_needs_a_move_unless_its_key_files_or_the_remaining_data_show_otherwise`, and the script
 `first_change_after_upgrade_resets_airframe`, also with `--secret-elsewhere`.
 
-**Cost.** A fleet that has never flown, and gets other hosts under an existing secret without its history, needs `move-data --allow-missing`. Deleting
+**Cost.** A fleet that has never flown, and replaces several hosts, or one of two, under an existing secret without its history, needs `move-data --allow-missing`. Deleting
 `fleet.toml.layouts` no longer ends a wait, since that is exactly this bug's situation.
 
-With one host of five replaced, f09077b started such a fleet. `unknown_layout_that_never_flew_starts_with_one_host_replaced` is the expected failure.
+**A regression of that fix.** With one host of five replaced, f09077b started a fleet that had never flown, and this rule did not. If the key files show that one of three or more hosts is gone, the fleet now
+also starts when every host is heard and none has data, since a flight would have left a log, a checkpoint or a journal on one of them. The third case needed key files of version 6 and a history of version 3.
+Tests: `unknown_layout_that_never_flew_starts_with_one_host_replaced`, `unknown_layout_with_one_host_replaced_waits_if_it_may_have_flown`, `key_file_of_version_5_and_its_history_still_make_a_blank_host_wait`.

@@ -20,8 +20,11 @@ ssh() { local host=$1; shift; bash -ec "$(sed "s|/var/lib/gerrow|$PWD/$host|g; s
   done
   "$GERROW_BINARY" move-data fleet.toml old --output-directory new
   for host in $(ls new); do
-    tar -C new/$host -c . | ssh $host 'mkdir -p /var/lib/gerrow/incoming && cd /var/lib/gerrow && tar -C incoming -x &&
-      chown -R gerrow: . && mv --backup=numbered incoming/* . && rmdir incoming'
+    tar -C new/$host -c . | ssh $host 'mkdir -p /var/lib/gerrow && cd /var/lib/gerrow && rm -rf incoming &&
+      mkdir incoming && tar -C incoming -x && chown -R gerrow: . && sync -f .'
+  done
+  for host in $(ls new); do
+    ssh $host 'cd /var/lib/gerrow && mv --backup=numbered incoming/* . && rmdir incoming && sync -f .'
   done
   rm -r old new )
 """

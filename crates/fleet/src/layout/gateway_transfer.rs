@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use gerrow_gateway::{FleetId, apply_stored_entries, count_journal_commands, merge_journals};
+use gerrow_gateway::{FleetId, apply_stored_entries, back_up_journal, count_journal_commands, merge_journals};
 
 use super::transfer::{copy_directory, find_source_host};
 use super::{Store, find_journal_index};
@@ -31,6 +31,23 @@ struct Journal {
     counts: BTreeMap<u32, u32>,
 }
 
+/// Returns the last of `replicas`, which are sorted by their log positions. If that is damaged, an intact one replaces it
+/// that has all committed entries: one at the same position, or the newer of a majority.
+pub(super) fn select_replica<'a>(
+    replicas: &[(impl PartialEq, &'a Path)],
+    is_intact: impl Fn(&Path) -> bool,
+) -> &'a Path {
+    let ((last_position, last_path), others) = replicas.split_last().expect("a gateway has a replica");
+    if others.is_empty() || is_intact(last_path) {
+        return last_path;
+    }
+    match Vec::from_iter(others.iter().filter(|(_, path)| is_intact(path)))[..] {
+        [.., _, (_, path)] => path,
+        [(position, path)] if position == last_position => path,
+        _ => last_path,
+    }
+}
+
 /// Returns each old gateway's journal by its index. As in an election, the replica with the latest log entry has all that was
 /// committed.
 fn copy_newest_journals(
@@ -51,7 +68,14 @@ fn copy_newest_journals(
         }
     }
     replicas.sort();
-    let newest_paths = BTreeMap::from_iter(replicas.into_iter().map(|(index, .., path)| (index, path)));
+    let is_intact = |path: &Path| {
+        let directory = tempfile::tempdir_in(work_directory);
+        directory.is_ok_and(|directory| back_up_journal(path, (0, None), &directory.path().join("copy")).is_ok())
+    };
+    let newest_paths = replicas.chunk_by(|first, second| first.0 == second.0).map(|group| {
+        let candidates = Vec::from_iter(group.iter().map(|(_, position, _, path)| (position, path.as_path())));
+        (group[0].0, select_replica(&candidates, is_intact))
+    });
     let copy_journal = |path: &Path| {
         let directory = tempfile::tempdir_in(work_directory)?.keep();
         copy_directory(path, &directory)?;
@@ -59,9 +83,7 @@ fn copy_newest_journals(
         anyhow::Ok(Journal { counts: count_journal_commands(&directory)?.0, directory })
     };
     let describe_failure = |path: &Path| format!("cannot copy the journal in {}", path.display());
-    (newest_paths.into_iter())
-        .map(|(index, path)| Ok((index, copy_journal(&path).with_context(|| describe_failure(&path))?)))
-        .collect()
+    newest_paths.map(|(index, path)| Ok((index, copy_journal(path).with_context(|| describe_failure(path))?))).collect()
 }
 
 /// Builds the journal of each gateway of `fleet` under `work_directory`, from those in the old hosts' directories `sources`.

@@ -83,7 +83,7 @@ impl Layout {
 #[derive(Serialize, Deserialize)]
 struct Entry {
     generation: String,
-    /// Each `--output-directory` of this layout.
+    /// Each `--output-directory` of this layout, repeated for each later run that has written to it.
     key_directories: Vec<PathBuf>,
     /// Whether the data of removed aircraft may be on other hosts than this layout gives it.
     #[serde(default)]
@@ -98,12 +98,18 @@ impl Entry {
         hex::encode(&blake3::hash(&bytes).as_bytes()[..8])
     }
 
-    /// Returns whether every key file still has the access time that [`LayoutHistory::record_keys`] gave it.
+    /// Returns whether every key file still has the access time that [`LayoutHistory::record_keys`] gave it. In a directory
+    /// that was used again, an unread file may have replaced one that has flown.
     fn has_only_unread_keys(&self) -> bool {
+        let fleet = self.layout.to_fleet();
         let is_unread = |path: PathBuf| fs::metadata(path).is_ok_and(|file| file.atime() == 0 && file.nlink() == 1);
         let has_unread_keys = |directory: &PathBuf| {
-            list_key_files(directory)
-                .is_ok_and(|paths| paths.len() == self.layout.hosts.len() && paths.into_iter().all(is_unread))
+            self.key_directories.iter().filter(|&other| other == directory).count() == 1
+                && list_key_files(directory).is_ok_and(|paths| {
+                    paths.len() == self.layout.hosts.len()
+                        && paths.iter().all(|path| has_host(&fleet, path))
+                        && paths.into_iter().all(is_unread)
+                })
                 && updates_access_times(directory).unwrap_or(false)
         };
         !self.key_directories.is_empty() && self.key_directories.iter().all(has_unread_keys)
@@ -114,6 +120,11 @@ fn list_key_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(directory)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "keys"));
     Ok(paths)
+}
+
+/// Returns whether `fleet` has the host after which the key file `path` is named.
+fn has_host(fleet: &Fleet, path: &Path) -> bool {
+    path.file_stem().is_some_and(|host| fleet.find_host(&host.to_string_lossy()).is_some())
 }
 
 fn clear_access_time(file: &File) -> std::io::Result<()> {
@@ -159,9 +170,7 @@ impl LayoutHistory {
     /// show at least its hosts.
     pub fn from_key_directory(key_directory: Option<&Path>, fleet: &Fleet) -> Self {
         let paths = key_directory.and_then(|directory| list_key_files(directory).ok()).unwrap_or_default();
-        let is_dropped =
-            |path: &PathBuf| path.file_stem().is_some_and(|host| fleet.find_host(&host.to_string_lossy()).is_none());
-        let dropped_count = paths.iter().filter(|path| is_dropped(path)).count();
+        let dropped_count = paths.iter().filter(|path| !has_host(fleet, path)).count();
         Self {
             may_have_dropped_hosts: paths.is_empty() || dropped_count > 0,
             has_one_dropped_host: dropped_count == 1 && paths.len() >= 3,
@@ -216,8 +225,9 @@ impl LayoutHistory {
     /// Makes the layout of `fleet` the current one. Returns whether data must move if the previous one has flown.
     pub fn add_layout(&mut self, fleet: &Fleet) -> Result<bool> {
         let layout = Layout::new(fleet);
-        if self.entries.last().is_some_and(|last| last.layout == layout) {
-            return Ok(false);
+        if let Some(last) = self.entries.last().filter(|last| last.layout == layout) {
+            // A run that failed before it had written the keys has reported no move.
+            return Ok(last.key_directories.is_empty() && self.needs_move());
         }
         // Without a witness, no machine can say that a layout never flew. Keys that nobody has read show it too.
         self.entries
@@ -225,7 +235,11 @@ impl LayoutHistory {
         let previous_id = self.entries.last().map(|last| &last.generation);
         let generation = hex::encode(&blake3::hash(&postcard::to_stdvec(&(previous_id, &layout))?).as_bytes()[..8]);
         self.entries.push(Entry { generation, key_directories: Vec::new(), has_displaced_data: false, layout });
-        Ok(self.entries.len().checked_sub(2).is_some_and(|previous_index| !self.survives_change(previous_index)))
+        Ok(self.needs_move())
+    }
+
+    fn needs_move(&self) -> bool {
+        self.entries.len().checked_sub(2).is_some_and(|previous_index| !self.survives_change(previous_index))
     }
 
     /// Returns the number of aircraft that can have data under the entry `index`, the removed ones included.
@@ -262,8 +276,11 @@ impl LayoutHistory {
             // A file that keeps its time counts as read.
             let _ = File::open(path).and_then(|file| clear_access_time(&file));
         }
-        let entry = self.entries.last_mut().context("no layout was added")?;
-        entry.key_directories.push(String::from(fs::canonicalize(directory)?.to_string_lossy()).into());
+        let directory = PathBuf::from(String::from(fs::canonicalize(directory)?.to_string_lossy()));
+        let (current, earlier) = self.entries.split_last_mut().context("no layout was added")?;
+        for entry in earlier.iter_mut().filter(|entry| entry.key_directories.contains(&directory)).chain([current]) {
+            entry.key_directories.push(directory.clone());
+        }
         Ok(())
     }
 

@@ -487,3 +487,69 @@ fn unknown_layout_that_never_flew_starts_with_one_host_replaced() {
     let statuses = vec![create_status(None, false); 5];
     assert!(history.compute_generation().is_change_complete(&fleet, &statuses), "the blank hosts wait");
 }
+
+#[test]
+fn layout_counts_once_its_key_directory_was_used_again() {
+    let old_fleet = parse_fleet(1, [0], "");
+    for next_fleet in [old_fleet.clone(), parse_fleet(2, [0], ""), parse_fleet(1, [1], "")] {
+        let (directory, mut history) = (tempfile::tempdir().unwrap(), LayoutHistory::new(false));
+        for fleet in [&old_fleet, &next_fleet] {
+            let _ = fs::remove_file(directory.path().join("h0.keys"));
+            history.add_layout(fleet).unwrap();
+            fs::write(directory.path().join(format!("{}.keys", fleet.hosts[0])), "keys").unwrap();
+            history.record_keys(directory.path()).unwrap();
+        }
+        let expected_id = history.compute_generation().layouts[0].layout_id.clone();
+        for host in [2, 3] {
+            history.add_layout(&parse_fleet(1, [host], "")).unwrap();
+            assert_eq!(history.compute_generation().layouts[0].layout_id, expected_id);
+        }
+    }
+}
+
+#[test]
+fn move_is_reported_until_the_keys_of_its_layout_are_written() {
+    let [old_fleet, new_fleet] = [6, 12].map(|host_count| parse_fleet(8, 0..host_count, ONE_GATEWAY));
+    let (mut history, is_move) = create_history(&[&old_fleet, &new_fleet, &new_fleet]);
+    assert!(is_move);
+    history.record_keys(tempfile::tempdir().unwrap().path()).unwrap();
+    assert!(!history.add_layout(&new_fleet).unwrap());
+}
+
+#[test]
+fn damaged_replica_is_moved_only_if_it_may_have_a_commit_that_the_intact_ones_lack() {
+    for (replicas, expected) in [
+        (&[(1, "a"), (2, "b"), (3, "c")][..], "c"),
+        (&[(1, "a"), (2, "b"), (3, "damaged")], "b"),
+        (&[(3, "a"), (3, "damaged"), (3, "damaged")], "a"),
+        (&[(2, "a"), (3, "damaged")], "damaged"),
+        (&[(3, "damaged")], "damaged"),
+    ] {
+        let replicas = Vec::from_iter(replicas.iter().map(|&(position, name)| (position, Path::new(name))));
+        assert_eq!(gateway_transfer::select_replica(&replicas, |path| !path.ends_with("damaged")), Path::new(expected));
+    }
+}
+
+#[test]
+fn empty_gateway_directory_gives_that_gateway_no_tokens() {
+    let fleet = parse_fleet(2, 0..2, &format!("{ONE_GATEWAY}\n[[gateway]]\nhost = 'h1'"));
+    let root = tempfile::tempdir().unwrap();
+    let directories = [root.path().join("h1")];
+    fs::create_dir_all(Store::Gateway(0).get_path(&directories[0])).unwrap();
+    let copies = gateway_transfer::list_token_copies(&fleet, Some(&fleet), &directories, &BTreeSet::new());
+    assert_eq!(copies, [(&directories[0], 1)].into());
+}
+
+#[test]
+fn move_refuses_hosts_of_which_only_some_have_installed_an_earlier_one() {
+    let fleets = [[0, 1], [1, 0]].map(|hosts| parse_fleet(1, hosts, ""));
+    let (root, history) = (tempfile::tempdir().unwrap(), create_history(&fleets.each_ref()).0);
+    let [fleet_file, input, output] = ["fleet.toml", "old", "new"].map(|name| root.path().join(name));
+    fs::write(&fleet_file, "version = 2\naircraft = 1\nhosts = ['h1', 'h0']").unwrap();
+    history.write_file(&LayoutHistory::get_path(&fleet_file)).unwrap();
+    crate::read_or_create_fleet_id(&fleet_file.with_added_extension("id"), &[0; 32]).unwrap();
+    transfer::copy_directory(create_flown_directory(&fleets[0], 1).path(), &input.join("h1")).unwrap();
+    transfer::create_moved_marker(&history.compute_generation()).write_file(&input.join("h0")).unwrap();
+    let error = transfer_data(&fleet_file, &input, &output, false).unwrap_err().to_string();
+    assert!(error.contains("installed on some hosts") && error.contains("old/h1"), "{error}");
+}

@@ -57,6 +57,14 @@ pub fn transfer_data(
         ensure!(stored_id == fleet_id, "{} belongs to fleet {stored_id}; expected {fleet_id}", source.display());
     }
     let generation = history.compute_generation();
+    let outdated_sources = list_outdated_sources(&history, &generation, &sources);
+    ensure!(
+        allows_missing || outdated_sources.is_empty(),
+        "the output of an earlier move is installed on some hosts, but not in {}, so the input may lack what was to move \
+         there. Install the rest of that output, or put back each replaced directory (`data.~N~`) and start again. If \
+         neither is left, add --allow-missing",
+        format_list(&outdated_sources)
+    );
     let (old_fleet, absent_hosts) = find_old_fleet(&history, &generation, &sources);
     let missing = absent_hosts.iter().map(|host| format!("{host}/data")).collect();
     let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), missing };
@@ -112,6 +120,23 @@ pub fn transfer_data(
     rustix::fs::syncfs(File::open(output.path())?)?;
     fs::rename(output.keep(), output_directory)?;
     Ok(File::open(parent)?.sync_all()?)
+}
+
+/// Returns the sources whose data is from before a move that others have installed, and that is not known to be complete.
+fn list_outdated_sources(history: &LayoutHistory, generation: &Generation, sources: &[PathBuf]) -> Vec<String> {
+    let find_index = |source: &Path, is_eligible: fn(&Marker) -> bool| {
+        generation.find_layout(&Marker::read_file(source).filter(is_eligible)?)
+    };
+    let find_last_index = |is_eligible| sources.iter().filter_map(|source| find_index(source, is_eligible)).max();
+    let moved_index = find_last_index(|marker| marker.is_moved_in);
+    let is_incomplete = find_last_index(|marker| marker.is_complete) < moved_index;
+    let is_outdated = |source: &&PathBuf| {
+        is_incomplete
+            && moved_index.is_some_and(|index| find_source_host(&history.get_fleet(index), source).is_some())
+            && find_index(source, |marker| marker.is_moved_in) < moved_index
+            && !Store::list_present(source).is_empty()
+    };
+    sources.iter().filter(is_outdated).map(|source| source.display().to_string()).collect()
 }
 
 pub(super) fn create_moved_marker(generation: &Generation) -> Marker {

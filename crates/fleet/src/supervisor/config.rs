@@ -13,6 +13,7 @@ use gerrow_law::LawDescription;
 use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, Process};
 use gerrow_runtime::files::create_directory_durably;
 
+use crate::layout::Store;
 use crate::{Fleet, HostKeys, ProcessId};
 
 const DATA_DIRECTORY_NAME: &str = "data";
@@ -106,8 +107,11 @@ pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
 }
 
 /// Returns the indexes of the gateways that have run under the supervisor of `directory`, in ascending order.
+/// An empty directory, which a failed `gerrow restore` leaves, is not listed.
 pub fn list_gateway_indexes(directory: &Path) -> io::Result<Vec<usize>> {
-    list_numbers(directory, GATEWAY_DIRECTORY_PREFIX)
+    let mut indexes = list_numbers(directory, GATEWAY_DIRECTORY_PREFIX)?;
+    indexes.retain(|&index| Store::Gateway(index).has_files(directory));
+    Ok(indexes)
 }
 
 /// Returns the data directories of the gateways that have run under the supervisor of `directory`.

@@ -41,6 +41,13 @@ pub fn admit_host(
     is_stopping: impl FnMut() -> bool,
 ) -> Result<bool> {
     let inspection = inspect_directory(config)?;
+    if inspection.stored_marker.as_ref().is_some_and(|marker| marker.is_moved_in) {
+        // The copy may be in the page cache alone, and the processes sync only what they write.
+        (fs::File::open(get_data_root(&config.directory)).and_then(|root| Ok(rustix::fs::syncfs(root)?)))
+            .unwrap_or_else(|error| {
+                log_warning(format_args!("warning: cannot sync {}: {error}", config.directory.display()))
+            });
+    }
     let mut marker = inspection.marker.clone();
     let readiness = Readiness::start_server(config, addresses, inspection.status.clone())?;
     if let Some(readiness) = readiness.as_ref().filter(|_| inspection.must_wait) {

@@ -25,6 +25,8 @@ use super::{FILE_NAME, FleetId, open_connection, query_rows};
 /// The row of `replica_state` in which a backup names its gateway's index and its layout's generation. No live journal has it.
 const GATEWAY_INDEX_ROW: i64 = 3;
 
+const COPY_PREFIX: &str = ".tmp";
+
 pub struct BackupSummary {
     /// `None` for a journal that is older than fleet IDs.
     pub fleet_id: Option<FleetId>,
@@ -33,7 +35,7 @@ pub struct BackupSummary {
 
 /// Copies one commit's state into a synced temporary file. Unlike SQLite's backup API, it does not restart at each commit.
 pub fn copy_database(connection: &Connection, output_directory: &Path) -> Result<NamedTempFile> {
-    let copy = NamedTempFile::new_in(output_directory)?;
+    let copy = NamedTempFile::with_prefix_in(COPY_PREFIX, output_directory)?;
     connection.execute("VACUUM INTO ?", [copy.path().to_str().context("the directory's path is not UTF-8")?])?;
     copy.as_file().sync_all()?;
     Ok(copy)
@@ -182,6 +184,13 @@ pub fn restore_journal(backup_path: &Path, data_directory: &Path) -> Result<(Bac
     File::open(backup_path)?;
     create_inherited_directory(data_directory)?;
     let directory = lock_directory(data_directory)?;
+    // A killed run has left its temporary copy.
+    for file in fs::read_dir(data_directory)?
+        .flatten()
+        .filter(|file| file.file_name().to_string_lossy().starts_with(COPY_PREFIX))
+    {
+        let _ = fs::remove_file(file.path());
+    }
     let read_backup = || {
         let copy = copy_closed_database(backup_path, data_directory)?;
         store_origin(copy.path(), None)?;

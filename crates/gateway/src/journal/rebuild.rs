@@ -216,8 +216,15 @@ pub fn load_rows(
 /// Calls `fill_database` in one transaction on an empty database. `path` appears only when it is complete.
 pub fn build_file<T>(path: &Path, fill_database: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
     let partial_path = path.with_extension("partial");
-    let file = File::create(&partial_path)?;
-    let mut connection = Connection::open(&partial_path)?;
+    // After `ENOSPC`, the partial file holds the free space that the record and the logs need.
+    let result = write_database(&partial_path, fill_database).inspect_err(|_| drop(fs::remove_file(&partial_path)))?;
+    fs::rename(partial_path, path)?;
+    Ok(result)
+}
+
+fn write_database<T>(path: &Path, fill_database: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+    let file = File::create(path)?;
+    let mut connection = Connection::open(path)?;
     connection.pragma_update(None, "journal_mode", "OFF")?;
     connection.pragma_update(None, "synchronous", "OFF")?;
     connection.pragma_update(None, "cache_size", -BUILD_CACHE_KIB)?;
@@ -228,7 +235,6 @@ pub fn build_file<T>(path: &Path, fill_database: impl FnOnce(&Connection) -> Res
     connection.pragma_update(None, "journal_mode", "WAL")?;
     drop(connection);
     file.sync_all()?;
-    fs::rename(partial_path, path)?;
     Ok(result)
 }
 

@@ -238,3 +238,16 @@ fn restore_keeps_the_unsent_refusals_of_a_replaced_journal_of_version_1() {
         assert_eq!(count_commands(target.path()), expected_count, "{edit}");
     }
 }
+
+#[test]
+fn failed_build_and_repeated_restore_leave_no_temporary_file() {
+    let ((source, _writer, _reader), target) = (create_journal(), tempfile::tempdir().unwrap());
+    let list_paths = || Vec::from_iter(fs::read_dir(target.path()).unwrap().map(|file| file.unwrap().path()));
+    let (path, backup_path) = (target.path().join(FILE_NAME), source.path().join("backup"));
+    super::super::rebuild::build_file::<()>(&path, |_| anyhow::bail!("the disk is full")).unwrap_err();
+    assert!(list_paths().is_empty(), "{:?}", list_paths());
+    back_up_journal(source.path(), (0, None), &backup_path).unwrap();
+    fs::write(target.path().join(".tmpAbc123"), "partial copy").unwrap();
+    restore_journal(&backup_path, target.path()).unwrap();
+    assert_eq!(list_paths(), [path]);
+}
