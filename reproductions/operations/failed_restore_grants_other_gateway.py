@@ -7,8 +7,7 @@ commands. Gateway 1's operator then posts a release to gateway 0. With --control
 Promises: SEC-1; docs/deployment.md, "A gateway's machines get the operators ... of the gateways that have served its
 aircraft"; OPS-1, since `backup` on that machine fails with "holds 2 gateways".
 
-Cause: `restore_journal` (crates/gateway/src/journal/backup.rs) creates the directory before it verifies the file, and
-an unreadable file defaults to gateway 0. `list_gateway_indexes` counts the empty directory, also in `list_token_copies`.
+This is fixed: see journal/bug-415-failed-restore-grants-other-gateway.md.
 """
 
 import shutil

@@ -6,8 +6,7 @@ With --control the header is intact, or no signal is sent.
 
 Promise: DUR-4, OPS-1. The record, the controllers' logs and the checkpoint share that disk.
 
-Cause: `build_file` (crates/gateway/src/journal/rebuild.rs) doesn't delete `journal.sqlite.partial` after an error, also
-in a migration. `copy_database` (backup.rs) uses a random name, which no later run or start deletes.
+This is fixed: see journal/bug-417-failed-tools-leave-large-files.md.
 """
 
 import os

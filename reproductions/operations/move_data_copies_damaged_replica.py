@@ -6,8 +6,7 @@ With --control no page is zeroed.
 
 Promises: DUR-1 and DUR-4, "The rest comes from the other replicas".
 
-Cause: `copy_newest_journals` (crates/fleet/src/layout/gateway_transfer.rs) ranks the replicas without verifying them,
-and `apply_stored_entries` salvages the chosen copy instead of failing.
+This is fixed: see journal/bug-413-move-data-copies-damaged-replica.md.
 """
 
 import sqlite3

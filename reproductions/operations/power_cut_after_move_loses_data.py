@@ -8,8 +8,7 @@ With --control the file systems are synced directly after the move.
 
 Promises: DUR-1, API-3, SEC-2.
 
-Cause: the commands install with `tar -x` and `mv`, and never sync. A start syncs neither `journal.sqlite` nor
-`tokens.json`, and a commit syncs only the write-ahead log. ext4 commits the renames within 5 s, the contents after 30 s.
+This is fixed: see journal/bug-412-power-cut-after-move-loses-data.md.
 """
 
 import subprocess

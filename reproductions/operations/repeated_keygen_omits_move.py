@@ -5,8 +5,7 @@ repeated once that has space. With --control the first run succeeds.
 
 Promise: docs/deployment.md, "In every other case `keygen` says that the data must move".
 
-Cause: src/commands/keygen.rs stores the new layout before it writes the keys, and `add_layout` returns false for a
-layout that equals the last one.
+This is fixed: see journal/bug-414-repeated-keygen-omits-move.md.
 """
 
 from deployment import require_setup

@@ -6,8 +6,7 @@ commands fail at `mkdir old`, and runs them again. With --control the first run 
 
 Promises: DUR-4, "Commands are never deleted"; docs/deployment.md, "It refuses to go on without an old machine's data".
 
-Cause: `find_old_fleet` (crates/fleet/src/layout/transfer.rs) takes the latest layout of any input for that of all. So
-gateway 0's new journal and gateway 1's old one count as complete, and neither has aircraft 1.
+This is fixed: see journal/bug-416-repeated-move-drops-journal.md.
 """
 
 import shutil

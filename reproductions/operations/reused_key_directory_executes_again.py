@@ -7,8 +7,7 @@ is started, and the client retries the ID. With --control each run has its own -
 
 Promises: B2; docs/deployment.md, "no machine starts on [a blank directory] while data may have to move".
 
-Cause: `has_only_unread_keys` (crates/fleet/src/layout/history.rs) compares only the number of key files in a layout's
-directory, so it takes the next layout's unread files for this one's. `add_layout` then deletes the flown layout.
+This is fixed: see journal/bug-411-reused-key-directory-executes-again.md.
 """
 
 from operator_procedures import (
