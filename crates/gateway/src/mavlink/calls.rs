@@ -61,14 +61,17 @@ pub struct Reception {
     pub issue_time: SystemTime,
     /// When the sender started, if the receiver heard its first frames, and otherwise the Unix epoch.
     pub link_start_time: SystemTime,
+    /// As in [`super::link::Link`].
+    pub sequence_reset_time: SystemTime,
+    pub sequence_wrap_time: SystemTime,
     /// An upper bound, or 0 for a client that does not answer pings.
     pub round_trip_time: Duration,
     /// Whether the sender can't have seen the receiver's own acknowledgement of an equal frame yet.
     pub precedes_acknowledgement: bool,
     /// The digest and the sequence number of the link's previous command that had this `MAV_CMD` or was a re-arm.
     pub previous_on_link: Option<(u64, u8)>,
-    /// Whether the link has delivered a frame with this content and sequence number before. The log omits ignored frames.
-    pub is_duplicate_on_link: bool,
+    /// For a fuel cut, the sender's previous one with `confirmation` 0 at this receiver. The log omits ignored frames.
+    pub previous_fuel_cut: Option<Frame>,
 }
 
 impl Reception {
@@ -134,7 +137,7 @@ pub struct Entry {
     pub acknowledgement: Option<Acknowledgement>,
     /// As in [`Reception`].
     pub round_trip_time: Duration,
-    /// As in [`Reception`], for a call's first frame.
+    /// [`Reception::sequence_reset_time`], for a call's first frame.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub link_start_time: Option<SystemTime>,
 }

@@ -31,10 +31,12 @@ fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) ->
         signature_timestamp: None,
         issue_time: arrival_time,
         link_start_time: SystemTime::UNIX_EPOCH,
+        sequence_reset_time: SystemTime::UNIX_EPOCH,
+        sequence_wrap_time: SystemTime::UNIX_EPOCH,
         round_trip_time: Duration::ZERO,
         precedes_acknowledgement: false,
         previous_on_link: None,
-        is_duplicate_on_link: false,
+        previous_fuel_cut: None,
     }
 }
 

@@ -28,6 +28,10 @@ struct Observation {
 pub struct Link {
     /// When the client started, if the port heard its first frames, and otherwise the Unix epoch.
     pub start_time: SystemTime,
+    /// When the client's sequence numbers last started from 0, which is a new run, or the Unix epoch if the port never saw that.
+    pub sequence_reset_time: SystemTime,
+    /// When they last wrapped at 256, or the Unix epoch.
+    pub sequence_wrap_time: SystemTime,
     pub round_trips: RoundTrips,
     next_sequence: u8,
     /// The commands and the gaps, newest first.
@@ -37,14 +41,28 @@ pub struct Link {
 impl Link {
     pub fn new(first_sequence: u8, time: SystemTime) -> Self {
         let start_time = if first_sequence <= MAX_FIRST_SEQUENCE { time } else { SystemTime::UNIX_EPOCH };
-        Self { start_time, round_trips: RoundTrips::default(), next_sequence: 0, history: VecDeque::new() }
+        let sequence_reset_time = if first_sequence == 0 { time } else { SystemTime::UNIX_EPOCH };
+        Self {
+            start_time,
+            sequence_reset_time,
+            sequence_wrap_time: SystemTime::UNIX_EPOCH,
+            round_trips: RoundTrips::default(),
+            next_sequence: 0,
+            history: VecDeque::new(),
+        }
     }
 
     /// `content` is `None` unless the frame is a command.
     pub fn add_frame(&mut self, sequence: u8, content: Option<Content>, time: SystemTime) {
         let distance = sequence.wrapping_sub(std::mem::replace(&mut self.next_sequence, sequence.wrapping_add(1)));
+        if sequence <= MAX_FIRST_SEQUENCE && distance > MAX_FIRST_SEQUENCE {
+            self.sequence_reset_time = time;
+        }
         // A frame that goes back a little was reordered or duplicated.
         let missing_count = if usize::from(u8::MAX - distance) < MAX_HISTORY_LENGTH { 0 } else { distance };
+        if sequence <= missing_count {
+            self.sequence_wrap_time = time;
+        }
         if missing_count > 0 || content.is_some() {
             self.history.push_front(Observation { time, missing_count, sequence, content });
             self.history.truncate(MAX_HISTORY_LENGTH);
@@ -66,13 +84,6 @@ impl Link {
             let (other_command, digest) = observation.content?;
             [command, MavCmd::MAV_CMD_USER_2 as u16].contains(&other_command).then_some((digest, observation.sequence))
         })
-    }
-
-    /// Returns whether more than one recent frame has `sequence` and `content`.
-    pub fn has_duplicate(&self, sequence: u8, content: Content, now: SystemTime) -> bool {
-        // A retransmission can follow its first frame by `HISTORY_DURATION`, and a retry can follow that by as much.
-        let recent = self.history.iter().filter(|other| is_within(other.time, now, 2 * HISTORY_DURATION));
-        recent.filter(|other| (other.sequence, other.content) == (sequence, Some(content))).count() > 1
     }
 
     /// Returns whether the client's call before the one with `content` can have timed out. MAVSDK has then sent it four

@@ -180,7 +180,7 @@ impl Port {
         let min_round_trip_time = link.round_trips.estimate_lower_bound();
         let may_follow_timeout = !round_trip_time.is_zero() && link.may_follow_timeout((command, digest), time);
         let previous_on_link = link.find_previous_command(command, time);
-        let is_duplicate_on_link = link.has_duplicate(sequence, (command, digest), time);
+        let (sequence_reset_time, sequence_wrap_time) = (link.sequence_reset_time, link.sequence_wrap_time);
         drop(link);
         let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
         // A second acknowledgement would put the client one behind for good. If the first is lost, it retransmits.
@@ -219,10 +219,12 @@ impl Port {
             signature_timestamp,
             issue_time: time,
             link_start_time,
+            sequence_reset_time,
+            sequence_wrap_time,
             round_trip_time,
             precedes_acknowledgement,
             previous_on_link,
-            is_duplicate_on_link,
+            previous_fuel_cut: self.transactions.replace_fuel_cut(caller, frame),
         };
         let store = if is_setpoint_command(command) { &self.setpoint_store } else { &self.action_store };
         let (verdict, (progress, started)) = (store.add_frame(caller, reception), oneshot::channel());

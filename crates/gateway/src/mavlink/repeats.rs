@@ -33,8 +33,21 @@ impl Frame {
         self.command == MavCmd::MAV_CMD_USER_1 as u16
     }
 
+    pub fn is_unmarked_fuel_cut(&self) -> bool {
+        self.is_fuel_cut() && self.confirmation == 0
+    }
+
+    /// A run has one link to each replica.
+    fn is_from_other_run(&self, other: &Self) -> bool {
+        self.receiver_id == other.receiver_id && self.address != other.address
+    }
+
     fn shares_link_with(&self, other: &Self) -> bool {
         (self.receiver_id, self.address) == (other.receiver_id, other.address)
+    }
+
+    fn is_in_window_of(&self, other: &Self) -> bool {
+        is_within(self.arrival_time, other.arrival_time, DUPLICATE_WINDOW)
     }
 
     fn get_distance_from(&self, other: &Self) -> u8 {
@@ -51,16 +64,12 @@ impl Frame {
     }
 
     fn is_overtaken_by(&self, logged: &Self) -> bool {
-        !self.is_ahead_of(logged)
-            && self.sequence != logged.sequence
-            && is_within(self.arrival_time, logged.arrival_time, DUPLICATE_WINDOW)
+        !self.is_ahead_of(logged) && self.sequence != logged.sequence && self.is_in_window_of(logged)
     }
 
     fn is_duplicate_of(&self, logged: &Self) -> bool {
         let get_content = |frame: &Self| (frame.digest, frame.sequence, frame.confirmation);
-        get_content(self) == get_content(logged)
-            && is_within(self.arrival_time, logged.arrival_time, DUPLICATE_WINDOW)
-            && !self.is_signed_after(logged)
+        get_content(self) == get_content(logged) && self.is_in_window_of(logged) && !self.is_signed_after(logged)
     }
 }
 
@@ -71,8 +80,10 @@ impl Entry {
         self.frame.id == self.call.id && (is_other_call || self.frame.rearmed_command == Some(frame.command))
     }
 
-    fn was_rejected(&self) -> bool {
-        self.acknowledgement.is_some_and(|sent| !sent.is_accepted)
+    /// Returns whether this frame submitted no command and got a result other than `ACCEPTED`.
+    fn is_rejected_repeat(&self) -> bool {
+        matches!(self.call.role, Role::Acknowledged | Role::Untraceable)
+            && self.acknowledgement.is_some_and(|sent| !sent.is_accepted)
     }
 
     /// Returns whether this frame's own replica had acknowledged it at `time`.
@@ -83,6 +94,7 @@ impl Entry {
 
 /// The sender's latest call with the content of a frame.
 struct EqualCall<'a> {
+    log: &'a CallLog,
     /// Never empty.
     entries: Vec<&'a Entry>,
     /// The first frames of the sender's later calls with the same `MAV_CMD`, and of its re-arms of that command.
@@ -103,6 +115,7 @@ impl<'a> EqualCall<'a> {
             entries: equal_entries.filter(|entry| entry.call.id == call.id).collect(),
             successors: later_entries.filter(is_successor).collect(),
             duplicate,
+            log,
         })
     }
 
@@ -110,73 +123,99 @@ impl<'a> EqualCall<'a> {
         self.entries[self.entries.len() - 1]
     }
 
-    /// Returns whether `frame` was sent after `successor`. Sequence numbers compare only within one run of a program.
-    fn is_sent_after(&self, reception: &Reception, successor_entry: &Entry) -> bool {
-        let (frame, successor) = (&reception.frame, &successor_entry.frame);
-        let is_between = |sequence: u8| {
-            (1..=frame.sequence.wrapping_sub(sequence)).contains(&successor.sequence.wrapping_sub(sequence))
+    /// Returns whether the sender started a successor between `logged` and the frame, which therefore can't repeat `logged`.
+    fn is_separated_from(&self, reception: &Reception, logged: &Frame) -> bool {
+        let frame = &reception.frame;
+        // The frame can also belong to one of these frames' calls, which may be of an earlier run.
+        let equal_frames = self.log.entries.iter().map(|entry| &entry.frame);
+        let equal_frames = equal_frames.filter(|other| other.digest == frame.digest && frame.is_in_window_of(other));
+        let oldest = equal_frames.clone().find(|other| [frame.address, logged.address].contains(&other.address));
+        let start_time = logged.arrival_time.min(oldest.unwrap_or(logged).arrival_time);
+        let is_separator = |entry: &&Entry| {
+            let successor = &entry.frame;
+            let is_after_logged = successor.arrival_time >= logged.arrival_time;
+            if frame.is_signed_after(successor) {
+                return is_after_logged;
+            }
+            let follows_successor = frame.is_ahead_of(successor)
+                && (frame.address == successor.address
+                    || reception.previous_on_link == Some((successor.digest, successor.sequence)));
+            // The links of one run start at slightly different times.
+            let margin = if frame.address == logged.address && frame.shares_link_with(successor) {
+                Duration::ZERO
+            } else {
+                COPY_WINDOW
+            };
+            let reset_time = entry.link_start_time.max(Some(reception.sequence_reset_time));
+            let is_in_sequence = reset_time <= Some(start_time.min(successor.arrival_time) + margin)
+                && !successor.is_from_other_run(logged)
+                && !successor.is_from_other_run(frame)
+                && frame.is_ahead_of(logged)
+                && (1..=frame.get_distance_from(logged)).contains(&successor.get_distance_from(logged));
+            let is_first_transmission = reception.counts_transmissions() && frame.confirmation == 0;
+            let is_other_call = frame.is_from_other_run(logged)
+                || (reception.is_setpoint
+                    && is_first_transmission
+                    && logged.confirmation == 0
+                    && frame.sequence != logged.sequence);
+            match follows_successor {
+                true => is_in_sequence || (is_other_call && is_after_logged),
+                false => {
+                    is_in_sequence
+                        && (is_first_transmission
+                            || equal_frames.clone().all(|other| other.address == successor.address))
+                }
+            }
         };
-        let is_outside_call = |Entry { frame: own, .. }: &&Entry| {
-            // A run has one link to each replica.
-            let is_second_link =
-                |other: &Frame| other.receiver_id == successor.receiver_id && other.address != successor.address;
-            let was_link_up = successor_entry.link_start_time.is_some_and(|time| time < own.arrival_time + COPY_WINDOW);
-            let is_same_run =
-                successor.address == own.address || (was_link_up && !is_second_link(own) && !is_second_link(frame));
-            is_same_run && frame.is_ahead_of(own) && is_between(own.sequence)
-        };
-        let is_duplicated_by_link = self.duplicate.is_some_and(|entry| entry.frame.shares_link_with(frame));
-        let follows_on_link = match reception.previous_on_link == Some((successor.digest, successor.sequence)) {
-            true => self.duplicate.is_none() || (frame.shares_link_with(successor) && !is_duplicated_by_link),
-            false => frame.shares_link_with(successor) && !is_duplicated_by_link,
-        };
-        // A link that has repeated the call past the successor's number is one of another run.
-        let is_other_run = reception
-            .previous_on_link
-            .is_some_and(|(digest, sequence)| digest == frame.digest && !is_between(sequence));
-        frame.is_signed_after(successor)
-            || (follows_on_link && frame.is_ahead_of(successor))
-            || (self.duplicate.is_none() && !is_other_run && self.entries.iter().any(is_outside_call))
-    }
-
-    fn find_passed_successor(&self, reception: &Reception) -> Option<&'a Entry> {
-        // A frame that joined the call after a successor may have begun another call of its sender, which this one
-        // continues. Only a rejection has ended that call without an effect.
-        let is_retry = reception.frame.confirmation == 0 && self.get_last_entry().was_rejected();
-        let last = self.entries.iter().rfind(|entry| !(is_retry && entry.was_rejected()));
-        let is_later = |entry: &&Entry| last.is_none_or(|last| entry.frame.arrival_time >= last.frame.arrival_time);
-        let is_overtaken = self.successors.last().is_some_and(|entry| reception.frame.is_overtaken_by(&entry.frame));
-        let mut successors = self.successors.iter().copied().filter(is_later);
-        successors.rfind(|successor| !is_overtaken && self.is_sent_after(reception, successor))
+        !self.successors.last().is_some_and(|entry| frame.is_overtaken_by(&entry.frame))
+            && self.successors.iter().any(is_separator)
     }
 
     /// Returns whether the frame can be a copy or a retransmission of this call.
     fn may_include(&self, reception: &Reception) -> bool {
-        let (frame, last) = (&reception.frame, self.get_last_entry());
-        let passed_successor = self.find_passed_successor(reception);
+        let frame = &reception.frame;
+        let is_unseparated = |entry: &Entry| !self.is_separated_from(reception, &entry.frame);
         if frame.confirmation > 0 {
             // A client can have several calls open, but it re-arms only after its retries.
-            return passed_successor.is_none_or(|entry| entry.frame.command == frame.command);
+            let has_rearm = self.successors.iter().any(|entry| entry.frame.command != frame.command);
+            return !has_rearm || self.entries.iter().copied().any(is_unseparated);
         }
-        // It can be the delayed first frame of a retransmission that came after the sender's other calls.
-        let is_latest =
-            |entry: &Entry| passed_successor.is_none_or(|other| other.frame.arrival_time < entry.frame.arrival_time);
-        let is_retransmitted =
-            |entry: &&Entry| entry.frame.confirmation > 0 && frame.is_overtaken_by(&entry.frame) && is_latest(entry);
-        // If the link has delivered that first frame, this one is a next run's retry, unless a later call has ended it.
-        let may_be_delayed = |entry: &Entry| {
-            !reception.is_duplicate_on_link
-                || self.successors.iter().any(|other| other.frame.arrival_time > entry.frame.arrival_time)
+        let is_open = !self.is_declared_new(reception) && self.may_have_frames_in_flight(frame.arrival_time);
+        let may_repeat = |entry: &&Entry| match entry.is_rejected_repeat() {
+            true => entry.frame.digest == frame.digest && self.may_repeat_rejected_frame(reception, entry),
+            false => entry.call.id == self.entries[0].call.id && (is_open || frame.is_overtaken_by(&entry.frame)),
         };
-        if self.entries.iter().copied().filter(is_retransmitted).any(may_be_delayed) {
-            return true;
+        self.log.entries.iter().filter(may_repeat).any(is_unseparated)
+    }
+
+    /// A rejected frame may have begun a call of its own, whose other frames must not execute. Its retry must.
+    fn may_repeat_rejected_frame(&self, reception: &Reception, Entry { frame: rejected, call, .. }: &Entry) -> bool {
+        let frame = &reception.frame;
+        if !frame.is_in_window_of(rejected) || frame.is_from_other_run(rejected) {
+            return false;
         }
-        // Such a call has no command, and each of its retries is examined anew.
-        let is_rejected = last.call.role == Role::Untraceable && last.acknowledgement.is_some();
-        !is_rejected
-            && passed_successor.is_none()
-            && !self.is_declared_new(reception)
-            && self.may_have_frames_in_flight(frame.arrival_time)
+        // A sender that has started another call does not retry.
+        let is_abandoned = self.successors.iter().any(|entry| entry.frame.arrival_time > rejected.arrival_time);
+        if is_abandoned || frame.is_ahead_of(rejected) {
+            return is_abandoned && !self.is_declared_new(reception);
+        }
+        // Each next run sends these numbers again, so a window that its rejections renewed would never end.
+        let has_equal_address = frame.address == rejected.address;
+        let entries =
+            self.log.entries.iter().filter(|entry| !has_equal_address || entry.frame.address == frame.address);
+        let mut rejections = entries.clone().filter(|entry| entry.call.id == call.id && entry.is_rejected_repeat());
+        if reception.link_start_time.max(reception.sequence_reset_time) <= rejected.arrival_time {
+            return rejections
+                .all(|entry| entry.frame.sequence != rejected.sequence || frame.is_in_window_of(&entry.frame));
+        }
+        if !has_equal_address && (frame.is_fuel_cut() || rejected.confirmation == 0) {
+            return !frame.is_fuel_cut();
+        }
+        // What remains is the window in which the first rejection fell.
+        let first_rejected = rejections.next().map_or(rejected, |entry| &entry.frame);
+        let mut frames = entries.map(|entry| &entry.frame).filter(|other| first_rejected.is_in_window_of(other));
+        let cause = frames.find(|other| other.digest == frame.digest || other.rearmed_command == Some(frame.command));
+        cause.is_some_and(|cause| frame.is_in_window_of(cause))
     }
 
     /// Returns whether a `confirmation` of 0 marks the frame as new. It does on a link that has carried the call's result.
@@ -184,13 +223,16 @@ impl<'a> EqualCall<'a> {
         let frame = &reception.frame;
         let Some(last) = self.entries.iter().rfind(|entry| entry.frame.shares_link_with(frame)) else { return false };
         // MAVSDK's answers to pings may have been lost. Rejections don't prolong its call, so that a retry succeeds.
-        let is_accepted = last.acknowledgement.is_some_and(|sent| sent.is_accepted);
-        let start_time = if is_accepted { last.frame.arrival_time } else { last.call.issue_time };
-        let may_be_unmarked = last.frame.confirmation == 0
-            && !is_within(last.frame.arrival_time, frame.arrival_time, COPY_WINDOW)
-            && is_within(start_time, frame.arrival_time, UNMARKED_RETRANSMISSION_WINDOW);
+        let may_be_unmarked = self.entries.iter().filter(|entry| entry.frame.shares_link_with(frame)).any(|entry| {
+            let is_accepted = entry.acknowledgement.is_some_and(|sent| sent.is_accepted);
+            let start_time = if is_accepted { entry.frame.arrival_time } else { entry.call.issue_time };
+            last.frame.confirmation == 0
+                && !is_within(entry.frame.arrival_time, frame.arrival_time, COPY_WINDOW)
+                && is_within(start_time, frame.arrival_time, UNMARKED_RETRANSMISSION_WINDOW)
+        });
         (reception.counts_transmissions() || last.frame.confirmation > 0)
             && !may_be_unmarked
+            && (reception.is_setpoint || reception.sequence_reset_time <= last.frame.arrival_time)
             && last.was_acknowledged_at(frame.arrival_time)
             && frame.is_ahead_of(&last.frame)
             && self.duplicate.is_none()
@@ -219,11 +261,33 @@ impl<'a> EqualCall<'a> {
             let is_in_order = frame.shares_link_with(&entry.frame) && frame.is_ahead_of(&entry.frame);
             let is_answered_since = entry.was_acknowledged_at(frame.arrival_time)
                 && successor.is_none_or(|successor| !entry.was_acknowledged_at(successor.frame.arrival_time));
+            // A `confirmation` that does not exceed a rejected frame's is that of a retry whose first frame was lost.
+            let is_later_call = entry.is_rejected_repeat()
+                && frame.confirmation <= entry.frame.confirmation
+                && (is_in_order || frame.is_from_other_run(&entry.frame) || !frame.is_in_window_of(&entry.frame));
             entry.frame.receiver_id == frame.receiver_id
+                && (frame.confirmation == 0 || is_later_call)
                 && (entry.frame.command != frame.command || is_answered_since)
                 && (is_in_order || needs_acknowledgement(reception, entry))
         };
-        frame.confirmation == 0 && self.entries.iter().chain(successor).any(is_evidence)
+        // A logged frame accounts for one copy at each replica.
+        let logged_time = self.duplicate.unwrap_or(self.entries[0]).frame.arrival_time;
+        let logged_time = successor.map_or(logged_time, |rearm| logged_time.max(rearm.frame.arrival_time));
+        let is_second_copy = reception.previous_fuel_cut.is_some_and(|previous| {
+            let is_link_duplicate = (previous.address, previous.sequence) == (frame.address, frame.sequence)
+                && is_within(previous.arrival_time, frame.arrival_time, COPY_WINDOW);
+            let is_further_frame =
+                self.duplicate.is_none() && (successor.is_some() || frame.is_from_other_run(&previous));
+            (previous.sequence == frame.sequence || is_further_frame)
+                && previous.arrival_time > logged_time
+                && !is_link_duplicate
+        });
+        // The copy of a frame that came after the re-arm has that frame's result.
+        let is_copy = self.duplicate.is_some_and(|entry| {
+            successor.is_none_or(|rearm| rearm.frame.arrival_time < entry.frame.arrival_time)
+                && !needs_acknowledgement(reception, entry)
+        });
+        is_second_copy || (!is_copy && self.entries.iter().chain(successor).any(is_evidence))
     }
 
     fn is_answered_despite(&self, reception: &Reception, evidence: &Entry) -> bool {
@@ -233,19 +297,19 @@ impl<'a> EqualCall<'a> {
             && evidence.acknowledgement.is_none()
             && self.successors.is_empty()
             && !is_within(frame.arrival_time, evidence.frame.arrival_time, COPY_WINDOW);
-        // Its rejection lets the retry through. Only the copy on a link that is older than its original is certain.
+        // Its rejection lets the retry through. A duplicate gets none, since another replica may execute it.
         let may_be_next_fuel_cut = frame.is_fuel_cut()
             && !self.successors.is_empty()
             && !frame.shares_link_with(&evidence.frame)
-            && (self.duplicate.is_none() || reception.link_start_time > evidence.frame.arrival_time);
+            && self.duplicate.is_none();
         is_takeover || may_be_next_fuel_cut || needs_acknowledgement(reception, evidence)
     }
 
     /// Returns the logged frame by which the frame looks old.
     fn find_evidence_of_age(&self, reception: &Reception) -> Option<&'a Entry> {
         let frame = &reception.frame;
-        let is_recent = |entry: &&Entry| is_within(entry.frame.arrival_time, frame.arrival_time, DUPLICATE_WINDOW);
-        let is_passed = self.find_passed_successor(reception).is_some();
+        let is_recent = |entry: &&Entry| frame.is_in_window_of(&entry.frame);
+        let is_passed = self.is_separated_from(reception, &self.get_last_entry().frame);
         let mut successors = self.successors.iter().copied().filter(is_recent);
         let successor = successors.rfind(|entry| !is_passed && !frame.is_ahead_of(&entry.frame));
         self.duplicate.or(successor).or(self.entries.iter().copied().find(|entry| frame.is_overtaken_by(&entry.frame)))
@@ -269,10 +333,7 @@ fn needs_acknowledgement(Reception { frame, link_start_time, .. }: &Reception, e
 pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<Entry> {
     let frame = reception.frame;
     let duplicate = log.entries.iter().rfind(|entry| frame.is_duplicate_of(&entry.frame));
-    let overtaking_entry = log.entries.iter().rfind(|Entry { frame: logged, .. }| {
-        logged.digest == frame.digest && !frame.shares_link_with(logged) && frame.is_overtaken_by(logged)
-    });
-    let start_unless_copy = |reception| match duplicate.or(overtaking_entry.filter(|_| !frame.is_fuel_cut())) {
+    let start_unless_copy = |reception| match duplicate {
         Some(evidence) if !needs_acknowledgement(reception, evidence) => None,
         _ => start_call(log, reception, now),
     };
@@ -296,20 +357,19 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
         let send_delay = if is_leased { lease } else { Duration::ZERO };
         // The acknowledgement may be on a slower link than the frame.
         let acknowledging_entry = call.entries.iter().rfind(|entry| entry.frame.receiver_id == receiver_id);
-        let link_delay = acknowledging_entry.map_or(Duration::ZERO, |entry| entry.round_trip_time).max(round_trip_time);
-        reception.precedes_acknowledgement || precedes(time, send_delay + link_delay)
+        let answered_pings = |entry: &Entry| entry.frame.arrival_time < time && !entry.round_trip_time.is_zero();
+        let link_delay = match acknowledging_entry.map_or(Duration::ZERO, |entry| entry.round_trip_time) {
+            Duration::ZERO if is_leased && log.entries.iter().any(answered_pings) => ASSUMED_ROUND_TRIP_TIME,
+            measured => measured,
+        };
+        // A next run never receives it.
+        let is_next_run = frame.is_from_other_run(&previous.frame) && reception.link_start_time > time;
+        reception.precedes_acknowledgement
+            || (!is_next_run && precedes(time, send_delay + link_delay.max(round_trip_time)))
     });
-    let passed_successor = call.find_passed_successor(reception);
-    let has_crossed =
-        has_crossed && passed_successor.is_none_or(|entry| entry.frame.arrival_time < previous.frame.arrival_time);
+    let has_crossed = has_crossed && !call.is_separated_from(reception, &previous.frame);
     if !has_crossed && frame.is_fuel_cut() && call.is_next_fuel_cut(reception) {
-        // A cut from before the re-arm must not silence this one, nor must a frame that can be its late copy.
-        let is_before_rearm = call.successors.last().is_some_and(|rearm| {
-            let has_equal_sequence = |cut: &&Entry| frame.sequence == cut.frame.sequence;
-            let mut cuts = call.entries.iter().copied().filter(has_equal_sequence).chain(duplicate);
-            cuts.any(|cut| cut.frame.arrival_time < rearm.frame.arrival_time)
-        });
-        return if is_before_rearm { start_call(log, reception, now) } else { start_unless_copy(reception) };
+        return start_call(log, reception, now);
     }
     if !has_crossed && !call.may_include(reception) {
         return start_unless_copy(reception);
@@ -340,7 +400,7 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
             call,
             acknowledgement: None,
             round_trip_time,
-            link_start_time: Some(reception.link_start_time),
+            link_start_time: Some(reception.sequence_reset_time),
         })
     };
     if frame.is_fuel_cut() {
@@ -357,7 +417,13 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
             return create_entry(Role::Untraceable);
         }
     }
-    let is_decisive = |entry: &&Entry| entry.frame.command != frame.command || (is_setpoint && frame.confirmation > 0);
+    // A lower sequence number from one address is an earlier one, unless the numbers have restarted or wrapped since.
+    let cycle_start_time =
+        reception.link_start_time.max(reception.sequence_reset_time).max(reception.sequence_wrap_time);
+    let is_decisive = |Entry { frame: other, .. }: &&Entry| {
+        let is_same_cycle = other.address == frame.address && cycle_start_time <= other.arrival_time;
+        other.command != frame.command || (is_setpoint && (frame.confirmation > 0 || is_same_cycle))
+    };
     let successor = log.entries.iter().filter(|entry| entry.is_successor_of(&frame)).rfind(is_decisive);
     match successor.filter(|successor| frame.is_overtaken_by(&successor.frame)) {
         Some(successor) if !needs_acknowledgement(reception, successor) => None,

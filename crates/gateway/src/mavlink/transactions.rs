@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use mavlink::dialects::common::MavResult;
 
+use super::calls::Frame;
 use super::request::is_setpoint_command;
 use super::socket::read_common_time;
 
@@ -18,6 +19,7 @@ const MAX_OTHER_TRANSACTIONS: usize = 256;
 /// One caller gets this fraction of the slots.
 const CALLER_SHARE_DIVISOR: usize = 4;
 const MAX_ACKNOWLEDGED_COUNT: usize = 64;
+const MAX_FUEL_CUT_SENDER_COUNT: usize = 64;
 
 /// What an acknowledgement must name to reach the call that waits for it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,6 +73,8 @@ pub struct Transactions {
     entries: Vec<Transaction>,
     /// The latest, newest first.
     acknowledged: VecDeque<SentAcknowledgement>,
+    /// Each sender's latest fuel cut with `confirmation` 0, newest first.
+    fuel_cuts: VecDeque<(Caller, Frame)>,
     last_number: u64,
 }
 
@@ -92,6 +96,19 @@ impl Transactions {
     fn find_latest_since(&self, caller: Caller, time: SystemTime) -> Option<&SentAcknowledgement> {
         let latest = self.acknowledged.iter().find(|sent| sent.caller == caller);
         latest.filter(|sent| (time..=read_common_time()).contains(&sent.time))
+    }
+
+    /// Stores `frame` if it is an unmarked fuel cut, and then returns its sender's previous one.
+    pub fn replace_fuel_cut(&mut self, caller: Caller, frame: Frame) -> Option<Frame> {
+        if !frame.is_unmarked_fuel_cut() {
+            return None;
+        }
+        let get_sender = |caller: Caller| (caller.system_id, caller.component_id);
+        let index = self.fuel_cuts.iter().position(|&(other, _)| get_sender(other) == get_sender(caller));
+        let previous = index.and_then(|index| self.fuel_cuts.remove(index));
+        self.fuel_cuts.push_front((caller, frame));
+        self.fuel_cuts.truncate(MAX_FUEL_CUT_SENDER_COUNT);
+        previous.map(|(_, frame)| frame)
     }
 
     /// Returns the number by which the transaction is finished, or `None` if the table is full.

@@ -1,4 +1,4 @@
-//! The client: one call at a time, on all links, by a program that restarts with sequence number 0.
+//! The client: one call at a time, by a program that restarts with sequence number 0.
 
 use super::*;
 
@@ -17,12 +17,23 @@ pub enum Library {
     SingleFrame,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Routing {
+    AllReplicas,
+    /// Each call starts at replica 0, and each retransmission goes to the next replica.
+    Failover,
+    /// The same, starting at a random replica.
+    RandomReplica,
+}
+
 pub struct Call {
+    pub run_index: u16,
+    pub history: checks::CallHistory,
     pub request: Request,
     pub start_ms: u64,
     pub result: Option<MavResult>,
     is_open: bool,
-    has_own_result: bool,
+    pub has_own_result: bool,
     pub transmission_count: u8,
 }
 
@@ -30,6 +41,8 @@ pub struct Call {
 pub struct Client {
     pub calls: Vec<Call>,
     run_index: u16,
+    /// The destination, unless the routing is `AllReplicas`.
+    replica_index: usize,
     sequence: u8,
     signature_timestamp: u64,
     /// The start of the first call of the current request, and the number of its rejections.
@@ -41,7 +54,21 @@ pub struct Client {
 impl Simulation {
     fn get_address(&self, replica_index: usize) -> SocketAddr {
         let port = if self.settings.has_fixed_port { 1 } else { self.client.run_index };
-        ([127, 0, 0, 1 + replica_index as u8], port).into()
+        let socket_index = if self.settings.has_single_socket { 0 } else { replica_index as u8 };
+        ([127, 0, 0, 1 + socket_index], port).into()
+    }
+
+    fn choose_extra_delay(&mut self, payload: Payload) -> u64 {
+        if !self.settings.is_extended {
+            return 0;
+        }
+        if !self.random.random_bool(self.settings.reorder_rate) {
+            return if matches!(payload, Payload::Command { .. }) { self.random.random_range(0..4) } else { 0 };
+        }
+        if let Payload::Command { call_index, .. } = payload {
+            self.client.calls[call_index].history.is_reordered = true;
+        }
+        self.random.random_range(0..MAX_EXTRA_DELAY_MS)
     }
 
     fn send_payload(&mut self, payload: Payload) {
@@ -50,12 +77,16 @@ impl Simulation {
         self.client.signature_timestamp += 1;
         let signature_timestamp = self.settings.is_signed.then_some(self.client.signature_timestamp);
         for replica_index in 0..self.replicas.len() {
+            if self.settings.routing != Routing::AllReplicas && replica_index != self.client.replica_index {
+                continue;
+            }
             let datagram =
                 Datagram { address: self.get_address(replica_index), sequence, signature_timestamp, payload };
             let duplicate_delay_ms =
                 self.random.random_bool(self.settings.duplication_rate).then(|| self.random.random_range(0..30));
             for extra_delay_ms in [0].into_iter().chain(duplicate_delay_ms) {
-                let delay_ms = self.settings.delays_ms[replica_index] + extra_delay_ms;
+                let delay_ms =
+                    self.settings.delays_ms[replica_index] + extra_delay_ms + self.choose_extra_delay(payload);
                 if !self.is_lost() {
                     let arrival_ms = self.now_ms + delay_ms;
                     self.schedule_event(delay_ms, Event::ReceiveDatagram { replica_index, datagram, arrival_ms });
@@ -65,7 +96,7 @@ impl Simulation {
     }
 
     pub fn send_heartbeat(&mut self) {
-        if self.settings.library != Library::SingleFrame {
+        if self.settings.has_heartbeats && self.settings.library != Library::SingleFrame {
             self.send_payload(Payload::Heartbeat);
         }
     }
@@ -83,7 +114,8 @@ impl Simulation {
         if is_first_call || self.random.random_bool(self.settings.restart_rate) {
             (self.client.run_index, self.client.sequence) = (self.client.run_index + 1, 0);
             self.add_trace("the program starts".into());
-            self.send_heartbeat();
+            let heartbeat_count = if self.settings.is_extended { self.random.random_range(1..6) } else { 1 };
+            (0..heartbeat_count).for_each(|_| self.send_heartbeat());
             if self.settings.library == Library::Mavsdk {
                 // It calls only after it has heard the aircraft.
                 let delay_ms = 2 * self.settings.delays_ms.iter().min().unwrap() + 10;
@@ -107,6 +139,8 @@ impl Simulation {
 
     fn add_call(&mut self, request: Request) {
         let call = Call {
+            run_index: self.client.run_index,
+            history: checks::CallHistory::default(),
             request,
             start_ms: self.now_ms,
             result: None,
@@ -141,6 +175,12 @@ impl Simulation {
         };
         call.transmission_count += 1;
         let request = call.request;
+        self.client.replica_index = match (call.transmission_count, self.settings.routing) {
+            (1, Routing::RandomReplica) => self.random.random_range(0..self.replicas.len()),
+            (1, _) => 0,
+            _ => (self.client.replica_index + 1) % self.replicas.len(),
+        };
+        call.history.sequences.push(self.client.sequence);
         self.add_trace(format!("call {call_index} sends {request:?} with sequence {}", self.client.sequence));
         self.send_payload(Payload::Command { request, confirmation, call_index });
         self.schedule_event(timeout_ms, Event::ExpireTransmission { call_index });
@@ -167,7 +207,7 @@ impl Simulation {
                     // A fuel cut in doubt is rejected even if it may be a copy, so that its retry executes.
                     let is_rejected_cut = command == MavCmd::MAV_CMD_USER_1 as u16 && !self.settings.is_signed;
                     self.require_condition(
-                        is_late || is_equal || is_rejected_cut,
+                        is_late || is_equal || is_rejected_cut || answered.history.is_reordered,
                         "MAV-2: a call took a surplus acknowledgement",
                     );
                     self.expect_late_result();
@@ -189,11 +229,16 @@ impl Simulation {
         self.add_trace(format!("call {} ends with {result:?}", self.client.calls.len() - 1));
         let needs_retry = result.is_none_or(|result| result == TEMPORARILY_REJECTED);
         let (first_start_ms, retry_count) = self.client.retries.unwrap_or((start_ms, 0));
-        self.client.retries = needs_retry.then_some((first_start_ms, retry_count + 1));
+        let is_abandoned = self.settings.is_extended && self.random.random_bool(0.1);
+        self.client.retries = (needs_retry && !is_abandoned).then_some((first_start_ms, retry_count + 1));
+        self.check_rejection(self.client.calls.len() - 1);
+        if needs_retry {
+            self.check_progress(retry_count);
+        }
         let Settings { library, loss_rate, restart_rate, has_faults, ref delays_ms, .. } = self.settings;
         let round_trip_ms = 2 * delays_ms.iter().min().unwrap();
         let is_answerable = loss_rate == 0.0 && !has_faults && (library != Library::Mavsdk || round_trip_ms < 1000);
-        if needs_retry && is_answerable {
+        if needs_retry && is_answerable && !self.settings.is_extended {
             self.require_condition(start_ms < first_start_ms + MAX_RETRY_DURATION_MS, "a retry never succeeds");
             // The frames of a next run on several links or on a fixed port can equal copies or duplicates.
             let may_equal_copy = restart_rate > 0.0 && (delays_ms.len() > 1 || self.settings.has_fixed_port);
@@ -213,6 +258,7 @@ impl Simulation {
         }
         // No program starts within the 30 ms by which a link reorders frames.
         let delay_ms = *[35, 35, 100, 500, 2000].choose(&mut self.random).unwrap();
-        self.schedule_event(delay_ms, Event::StartCall);
+        let is_idle = self.settings.is_extended && self.random.random_bool(0.03);
+        self.schedule_event(if is_idle { 6000 } else { delay_ms }, Event::StartCall);
     }
 }

@@ -21,7 +21,9 @@ pub struct Replica {
     /// It is paused or down until this time.
     resume_ms: u64,
     is_down: bool,
-    /// When it last answered a fuel cut that was sent before the latest re-arm.
+    /// Until this time it receives datagrams, and its commits fail.
+    partition_end_ms: u64,
+    /// When it last classified a fuel cut that was sent before the latest re-arm.
     stale_cut_ms: Option<u64>,
 }
 
@@ -32,6 +34,8 @@ pub struct Task {
     request: Request,
     call_index: usize,
     is_answered: bool,
+    /// A second stale fuel cut at one replica equals the retry of a blocked one, which must execute.
+    is_like_retry: bool,
     stage: Stage,
 }
 
@@ -75,6 +79,11 @@ pub struct Journal {
 }
 
 impl Journal {
+    pub fn is_after_fuel_rearm(&self, frame: &Frame) -> bool {
+        let attempts = self.attempts.get(&(MavCmd::MAV_CMD_USER_1 as u16));
+        attempts.and_then(|attempts| attempts.rearm_time).is_some_and(|time| time < frame.arrival_time)
+    }
+
     pub fn get_next_request(&self, command: MavCmd) -> Request {
         let Some(attempts) = self.attempts.get(&(command as u16)) else { return Request::Action(command) };
         match attempts.executions.len() > attempts.rearm_count {
@@ -88,6 +97,10 @@ impl Simulation {
     pub fn inject_fault(&mut self) {
         let index = self.random.random_range(0..self.replicas.len());
         let (resume_ms, is_down) = (self.now_ms + self.random.random_range(200..2500), self.random.random_bool(0.5));
+        if self.settings.is_extended && self.random.random_bool(0.3) {
+            self.replicas[index].partition_end_ms = resume_ms;
+            return self.add_trace(format!("replica {index} is partitioned until {resume_ms} ms"));
+        }
         self.add_trace(format!("replica {index} stops until {resume_ms} ms; is_down {is_down}"));
         let replica = &mut self.replicas[index];
         if is_down {
@@ -181,13 +194,16 @@ impl Simulation {
             signature_timestamp,
             issue_time: time,
             link_start_time: link.start_time,
+            sequence_reset_time: link.sequence_reset_time,
+            sequence_wrap_time: link.sequence_wrap_time,
             round_trip_time,
             precedes_acknowledgement,
             previous_on_link: link.find_previous_command(command, time),
-            is_duplicate_on_link: link.has_duplicate(sequence, (command, digest), time),
+            previous_fuel_cut: replica.transactions.replace_fuel_cut(caller, frame),
         };
         let (number, boot) = (replica.transactions.start_transaction(caller, digest).unwrap(), replica.boot);
-        let task = Task { number, reception, request, call_index, is_answered, stage: Stage::Store };
+        let task =
+            Task { number, reception, request, call_index, is_answered, is_like_retry: false, stage: Stage::Store };
         self.schedule_event(COMMIT_MS, Event::RunTask { replica_index, boot, task });
     }
 
@@ -199,25 +215,38 @@ impl Simulation {
         if replica.resume_ms > self.now_ms {
             return self.schedule_event(replica.resume_ms - self.now_ms, Event::RunTask { replica_index, boot, task });
         }
+        if replica.partition_end_ms > self.now_ms && !matches!(task.stage, Stage::Send(..)) {
+            return self.finish_task(replica_index, &task, None);
+        }
         let (frame, now) = (task.reception.frame, create_time(self.now_ms));
         let log = &mut self.journal.logs[usize::from(task.reception.is_setpoint)];
         let next_stage = match task.stage {
             Stage::Store => {
                 let verdict = log.add_frame(&task.reception, now);
                 let reference = if let Verdict::Handle(reference) = verdict { Some(reference) } else { None };
+                let is_logged = log.entries.last().is_some_and(|entry| entry.frame.id == frame.id);
                 let role = reference.map(|reference| reference.role);
                 let Task { call_index, .. } = task;
                 self.add_trace(format!(
                     "replica {replica_index}: call {call_index}, sequence {}: {role:?}",
                     frame.sequence
                 ));
+                self.record_frame(call_index, &frame, is_logged);
                 // Without a measurement, a retransmission that crossed its acknowledgement equals one after a lost one.
                 let may_cross = self.settings.has_faults || self.settings.library == Library::Mavsdk;
                 let is_retransmitted = role.is_some() && self.client.calls[call_index].transmission_count > 1;
-                if may_cross && is_retransmitted && task.reception.round_trip_time.is_zero() {
+                // With failover, MAVSDK's retransmission can overtake an acknowledgement on an unmeasured link.
+                let may_be_overtaken =
+                    self.settings.library == Library::Mavsdk && self.settings.routing != Routing::AllReplicas;
+                if ((may_cross && is_retransmitted) || may_be_overtaken) && task.reception.round_trip_time.is_zero() {
                     self.expect_late_result();
                 }
+                let task = Task { is_like_retry: self.record_stale_cut(&task), ..task };
                 let outcome = reference.and_then(|reference| self.start_request(&task, reference));
+                let call = &mut self.client.calls[call_index];
+                if call.result.is_none() && outcome.is_some_and(|(result, _)| result == TEMPORARILY_REJECTED) {
+                    call.history.rejection = Some((self.now_ms, frame.sequence));
+                }
                 outcome.filter(|_| !task.is_answered).map(|(result, delay_ms)| (Stage::Claim(result), delay_ms))
             }
             Stage::Claim(result) => {
@@ -240,6 +269,15 @@ impl Simulation {
         }
     }
 
+    /// Returns whether the frame is a fuel cut from before the re-arm, and its replica has had another within 5 s.
+    fn record_stale_cut(&mut self, task: &Task) -> bool {
+        let attempts = self.journal.attempts.get(&(MavCmd::MAV_CMD_USER_1 as u16));
+        let stale_cut_ms = &mut self.replicas[task.reception.frame.receiver_id as usize].stale_cut_ms;
+        task.request == Request::Action(MavCmd::MAV_CMD_USER_1)
+            && attempts.is_some_and(|attempts| task.call_index < attempts.rearm_call_index)
+            && stale_cut_ms.replace(self.now_ms).is_some_and(|time_ms| self.now_ms < time_ms + 5000)
+    }
+
     fn finish_task(&mut self, replica_index: usize, task: &Task, result: Option<MavResult>) {
         let reply = result.map(|result| transactions::Reply::new(result, task.call_index.to_string()));
         let transactions = &mut self.replicas[replica_index].transactions;
@@ -254,7 +292,7 @@ impl Simulation {
     fn start_request(&mut self, task: &Task, reference: CallReference) -> Option<(MavResult, u64)> {
         match task.request {
             Request::Setpoint(0) => Some((MavResult::MAV_RESULT_DENIED, 0)),
-            Request::Setpoint(_) => Some(self.start_setpoint(task.call_index, reference)),
+            Request::Setpoint(_) => Some(self.start_setpoint(task, reference)),
             Request::Action(command) => self.start_action(task, command, reference),
             Request::Rearm(command, rearm_count) => {
                 let attempts = self.journal.attempts.entry(command as u16).or_default();
@@ -267,7 +305,8 @@ impl Simulation {
         }
     }
 
-    fn start_setpoint(&mut self, call_index: usize, reference: CallReference) -> (MavResult, u64) {
+    fn start_setpoint(&mut self, task: &Task, reference: CallReference) -> (MavResult, u64) {
+        let call_index = task.call_index;
         let Journal { setpoints, setpoint_indexes, .. } = &mut self.journal;
         match setpoints.iter().position(|setpoint| setpoint.call_id == reference.id) {
             Some(index) if index + 1 == setpoints.len() => {
@@ -282,18 +321,17 @@ impl Simulation {
         }
         let earlier_index = setpoint_indexes.insert(call_index, setpoints.len());
         setpoints.push(Setpoint { call_id: reference.id, issue_time: reference.issue_time });
-        self.require_condition(earlier_index.is_none(), "MAV-2: a setpoint executed again");
+        self.require_condition(
+            earlier_index.is_none() || self.equals_new_request(call_index, &task.reception),
+            "MAV-2: a setpoint executed again",
+        );
+        self.record_execution(call_index, &task.reception);
         (ACCEPTED, EXECUTION_MS)
     }
 
     fn start_action(&mut self, task: &Task, command: MavCmd, reference: CallReference) -> Option<(MavResult, u64)> {
         let attempts = self.journal.attempts.entry(command as u16).or_default();
         let is_stale = task.call_index < attempts.rearm_call_index;
-        // A second stale fuel cut at one replica equals the retry of a rejected one, which must execute.
-        let stale_cut_ms = &mut self.replicas[task.reception.frame.receiver_id as usize].stale_cut_ms;
-        let is_like_retry = is_stale
-            && command == MavCmd::MAV_CMD_USER_1
-            && stale_cut_ms.replace(self.now_ms).is_some_and(|time_ms| self.now_ms < time_ms + 5000);
         match attempts.rearm_time {
             Some(time) if task.reception.frame.arrival_time < time => return None,
             Some(time) if reference.issue_time < time || reference.role == Role::Untraceable => {
@@ -304,9 +342,10 @@ impl Simulation {
         if attempts.executions.len() == attempts.rearm_count {
             attempts.executions.push(task.call_index);
             self.require_condition(
-                !is_stale || is_like_retry,
+                !is_stale || task.is_like_retry || self.equals_new_request(task.call_index, &task.reception),
                 &format!("MAV-1: {command:?} from before the re-arm executed"),
             );
+            self.record_execution(task.call_index, &task.reception);
         }
         Some((ACCEPTED, EXECUTION_MS))
     }
