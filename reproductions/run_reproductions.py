@@ -38,6 +38,8 @@ VARIANTS = {
     "later_overrun_blocks_fuel_cut": ["--abort"],
     "law_later_failure_not_corrected": ["--airspeed"],
     "mavlink_fuel_cut_dropped_after_rearm": ["--fixed-port"],
+    "mavlink_fuel_cut_retry_never_succeeds": ["--setpoint"],
+    "mavlink_previous_run_executes_twice": ["--fixed-port", "--setpoint"],
     "mavlink_retransmission_undo": ["--failover", "--stream"],
     "mavlink_slow_link_releases_twice": ["--retransmission"],
     "move_data_loses_tokens": ["--from-replicas"],

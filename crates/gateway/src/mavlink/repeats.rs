@@ -23,6 +23,8 @@ use super::calls::{
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 /// MAVSDK's last transmission follows its first by 1.5 s.
 const UNMARKED_RETRANSMISSION_WINDOW: Duration = Duration::from_secs(2);
+/// Rejections within this time count as one series of retries.
+const RETRY_SERIES_WINDOW: Duration = Duration::from_secs(15);
 const TIME_TO_LIVE: Duration = Duration::from_millis(DEFAULT_TTL_MS as u64);
 const ASSUMED_ROUND_TRIP_TIME: Duration = Duration::from_secs(1);
 /// How many sequence numbers a frame can be behind one that has overtaken it.
@@ -153,11 +155,9 @@ impl<'a> EqualCall<'a> {
                 && frame.is_ahead_of(logged)
                 && (1..=frame.get_distance_from(logged)).contains(&successor.get_distance_from(logged));
             let is_first_transmission = reception.counts_transmissions() && frame.confirmation == 0;
+            let is_distinct = |other: &Frame| other.confirmation == 0 && other.sequence != frame.sequence;
             let is_other_call = frame.is_from_other_run(logged)
-                || (reception.is_setpoint
-                    && is_first_transmission
-                    && logged.confirmation == 0
-                    && frame.sequence != logged.sequence);
+                || (reception.is_setpoint && is_first_transmission && equal_frames.clone().all(is_distinct));
             match follows_successor {
                 true => is_in_sequence || (is_other_call && is_after_logged),
                 false => {
@@ -197,18 +197,23 @@ impl<'a> EqualCall<'a> {
         // A sender that has started another call does not retry.
         let is_abandoned = self.successors.iter().any(|entry| entry.frame.arrival_time > rejected.arrival_time);
         if is_abandoned || frame.is_ahead_of(rejected) {
-            return is_abandoned && !self.is_declared_new(reception);
+            return is_abandoned;
         }
         // Each next run sends these numbers again, so a window that its rejections renewed would never end.
         let has_equal_address = frame.address == rejected.address;
         let entries =
             self.log.entries.iter().filter(|entry| !has_equal_address || entry.frame.address == frame.address);
-        let mut rejections = entries.clone().filter(|entry| entry.call.id == call.id && entry.is_rejected_repeat());
+        let mut rejections = entries.clone().filter(|entry| {
+            entry.call.id == call.id
+                && entry.is_rejected_repeat()
+                && is_within(entry.frame.arrival_time, frame.arrival_time, RETRY_SERIES_WINDOW)
+        });
         if reception.link_start_time.max(reception.sequence_reset_time) <= rejected.arrival_time {
             return rejections
                 .all(|entry| entry.frame.sequence != rejected.sequence || frame.is_in_window_of(&entry.frame));
         }
-        if !has_equal_address && (frame.is_fuel_cut() || rejected.confirmation == 0) {
+        let is_at_other_replica = rejections.clone().all(|entry| entry.frame.receiver_id != frame.receiver_id);
+        if !has_equal_address && (frame.is_fuel_cut() || (rejected.confirmation == 0 && is_at_other_replica)) {
             return !frame.is_fuel_cut();
         }
         // What remains is the window in which the first rejection fell.
@@ -232,11 +237,12 @@ impl<'a> EqualCall<'a> {
         });
         (reception.counts_transmissions() || last.frame.confirmation > 0)
             && !may_be_unmarked
-            && (reception.is_setpoint || reception.sequence_reset_time <= last.frame.arrival_time)
             && last.was_acknowledged_at(frame.arrival_time)
             && frame.is_ahead_of(&last.frame)
             && self.duplicate.is_none()
-            && !self.successors.iter().any(|successor| frame.is_overtaken_by(&successor.frame))
+            && self.successors.iter().all(|Entry { frame: successor, .. }| {
+                successor.arrival_time < self.get_last_entry().frame.arrival_time && !frame.is_overtaken_by(successor)
+            })
     }
 
     /// Only `ACCEPTED` renews the window, so the retry of a rejected frame succeeds after it.
@@ -263,6 +269,8 @@ impl<'a> EqualCall<'a> {
                 && successor.is_none_or(|successor| !entry.was_acknowledged_at(successor.frame.arrival_time));
             // A `confirmation` that does not exceed a rejected frame's is that of a retry whose first frame was lost.
             let is_later_call = entry.is_rejected_repeat()
+                && entry.frame.id == self.get_last_entry().frame.id
+                && self.entries.iter().all(|other| !frame.is_overtaken_by(&other.frame))
                 && frame.confirmation <= entry.frame.confirmation
                 && (is_in_order || frame.is_from_other_run(&entry.frame) || !frame.is_in_window_of(&entry.frame));
             entry.frame.receiver_id == frame.receiver_id
@@ -272,15 +280,16 @@ impl<'a> EqualCall<'a> {
         };
         // A logged frame accounts for one copy at each replica.
         let logged_time = self.duplicate.unwrap_or(self.entries[0]).frame.arrival_time;
-        let logged_time = successor.map_or(logged_time, |rearm| logged_time.max(rearm.frame.arrival_time));
+        let logged_time = successor.map_or(logged_time, |rearm| {
+            logged_time.max(rearm.acknowledgement.map_or(rearm.frame.arrival_time, |sent| sent.time))
+        });
         let is_second_copy = reception.previous_fuel_cut.is_some_and(|previous| {
             let is_link_duplicate = (previous.address, previous.sequence) == (frame.address, frame.sequence)
                 && is_within(previous.arrival_time, frame.arrival_time, COPY_WINDOW);
-            let is_further_frame =
-                self.duplicate.is_none() && (successor.is_some() || frame.is_from_other_run(&previous));
-            (previous.sequence == frame.sequence || is_further_frame)
-                && previous.arrival_time > logged_time
-                && !is_link_duplicate
+            let is_retry = previous.sequence == frame.sequence
+                || frame.is_from_other_run(&previous)
+                || (successor.is_some() && self.duplicate.is_none_or(|entry| frame.is_from_other_run(&entry.frame)));
+            is_retry && previous.arrival_time > logged_time && !is_link_duplicate
         });
         // The copy of a frame that came after the re-arm has that frame's result.
         let is_copy = self.duplicate.is_some_and(|entry| {

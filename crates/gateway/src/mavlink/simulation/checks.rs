@@ -18,6 +18,7 @@ pub struct CallHistory {
     pub is_reordered: bool,
     /// The time and the sequence number of the last frame that was rejected before the call ended.
     pub rejection: Option<(u64, u8)>,
+    pub has_rejected_frame: bool,
     /// When the log first stored one of its frames.
     storage_ms: Option<u64>,
     last_storage_ms: Option<u64>,
@@ -50,14 +51,13 @@ impl Simulation {
                 && later.history.storing_ids.contains(&reception.frame.receiver_id)
         });
         let is_next_cut = call.request == FUEL_CUT && (took_rearm || reception.previous_fuel_cut.is_some()); // U3
-        let is_on_reused_port = self.settings.has_fixed_port
-            && later_calls.iter().any(|later| later.run_index > call.run_index)
+        let is_first_stored_frame = later_calls.iter().any(|later| later.run_index > call.run_index)
             && call.history.storage_ms == Some(self.now_ms); // U4
         let is_unmeasured =
             self.settings.library == Library::Mavsdk && reception.is_setpoint && reception.counts_transmissions(); // U5
         self.settings.is_extended
             && reception.frame.confirmation == 0
-            && (is_unmeasured || (call.history.is_reordered && (is_next_cut || is_on_reused_port)))
+            && (is_unmeasured || (call.history.is_reordered && (is_next_cut || is_first_stored_frame)))
     }
 
     /// Returns whether a frame of a rejected call equals the first frame of that call's retry.
@@ -68,10 +68,11 @@ impl Simulation {
         let was_window_open = self.client.calls[..call_index].iter().any(|earlier| {
             let is_cause = earlier.request == call.request
                 || matches!(earlier.request, Request::Rearm(command, _) if call.request == Request::Action(command));
-            let duration_ms = if earlier.history.rejection.is_some() { DURATION_MS } else { 5000 };
+            let duration_ms = if earlier.history.has_rejected_frame { 15_000 } else { 5000 };
             is_cause && earlier.history.last_storage_ms.is_some_and(|time_ms| rejection_ms < time_ms + duration_ms)
         });
-        let may_be_next_run = reception.link_start_time.max(reception.sequence_reset_time) > create_time(call.start_ms);
+        let may_be_next_run = self.settings.restart_rate > 0.0
+            || reception.link_start_time.max(reception.sequence_reset_time) > create_time(call.start_ms);
         let is_like_first_frame = match call.request {
             FUEL_CUT => {
                 call.history.is_reordered

@@ -244,7 +244,9 @@ impl Simulation {
                 let task = Task { is_like_retry: self.record_stale_cut(&task), ..task };
                 let outcome = reference.and_then(|reference| self.start_request(&task, reference));
                 let call = &mut self.client.calls[call_index];
-                if call.result.is_none() && outcome.is_some_and(|(result, _)| result == TEMPORARILY_REJECTED) {
+                let is_rejected = outcome.is_some_and(|(result, _)| result == TEMPORARILY_REJECTED);
+                call.history.has_rejected_frame |= is_rejected;
+                if is_rejected && call.result.is_none() {
                     call.history.rejection = Some((self.now_ms, frame.sequence));
                 }
                 outcome.filter(|_| !task.is_answered).map(|(result, delay_ms)| (Stage::Claim(result), delay_ms))
