@@ -5,6 +5,8 @@ Its retransmission gets TEMPORARILY_REJECTED. System 254 sets 3300 m. The delaye
 With --control it arrives once.
 
 Promise: MAV-2, a retransmitted setpoint never undoes a later one, and a command gets one final COMMAND_ACK.
+
+This is fixed: see journal/bug-383-mavlink-duplicated-first-frame-executes.md.
 """
 
 import time

@@ -4,9 +4,11 @@ Each run of an unsigned program has a new socket, sends to replica 0, and after 
 with `confirmation` + 1. Steps: replica 0 is killed. System 255 cuts the fuel. System 254 restarts the engine and
 re-arms the cut. 6 s later system 255 cuts again, and retries 1 s after each rejection. Replica 0 restarts after the
 first rejection. With --control the retries start 6 s after that rejection. With --setpoint system 255 sets 3100, 3200
-and 3100 m. With --long the retries continue for 90 s instead of 25 s.
+and 3100 m. With --long the retries continue for 90 s instead of 25 s. With --no-restart replica 0 stays down (bug 401).
 
 Promise: mavlink.md: the retry of a rejected request succeeds within 5 s, and that of a fuel cut at once. FLT-2.
+
+This is fixed: see journal/bug-380-mavlink-fuel-cut-retry-never-succeeds.md.
 """
 
 import sys
@@ -49,7 +51,8 @@ def test_retry(binary: str) -> str | None:
         time.sleep(6)
         results = [run_program(hosts, *REPEATED_CALL)]
         require_setup(results == ["TEMPORARILY_REJECTED"], f"the retransmission got {results}")
-        fleet.start_hosts(hosts[0])
+        if "--no-restart" not in sys.argv:
+            fleet.start_hosts(hosts[0])
         start_time = time.monotonic()
         time.sleep(5 if IS_CONTROL else 0)
         while results[-1] != "ACCEPTED" and time.monotonic() < start_time + RETRY_DURATION_S:

@@ -4,6 +4,8 @@ Steps: as in mavlink_fuel_cut_rejected_but_executed, but each command has a new 
 With --control link 0 is always the fastest.
 
 Promise: MAV-2, a command gets one final COMMAND_ACK.
+
+This is fixed: see journal/bug-381-mavlink-next-run-fuel-cut-rejected-but-executed.md.
 """
 
 import time

@@ -419,3 +419,97 @@ fn call_of_another_run_does_not_make_a_retransmission_new() {
     let retransmission = move_to_other_replica(create_setpoint(3100, 5, 0, 2200));
     assert_eq!(add_frame(&mut log, retransmission), Some((0, Role::Acknowledged)));
 }
+
+/// Moves the frame to a link that starts with it.
+fn move_to_new_run(reception: Reception, receiver_id: u32, port: u16) -> Reception {
+    let frame = Frame { receiver_id, address: ([127, 0, 0, 1], port).into(), ..reception.frame };
+    Reception { frame, link_start_time: frame.arrival_time, sequence_reset_time: frame.arrival_time, ..reception }
+}
+
+fn reject_repeat(log: &mut CallLog, reception: Reception) {
+    assert_eq!(add_frame(log, reception), Some((0, Role::Acknowledged)));
+    let claim = Claim { frame: reception.frame, missing_count: 0, is_accepted: false };
+    assert!(log.claim_acknowledgement(&claim, create_time(reception.frame.id + 1), Duration::ZERO));
+}
+
+fn create_fuel_cut(sequence: u8, confirmation: u8, time_ms: u64) -> Reception {
+    let mut cut = create_action(MavCmd::MAV_CMD_USER_1, sequence, time_ms);
+    cut.frame.confirmation = confirmation;
+    cut
+}
+
+#[test]
+fn rejected_retransmission_does_not_block_the_next_runs_fuel_cut() {
+    let mut log = create_log(&[move_to_new_run(create_fuel_cut(1, 1, 0), 1, 10)]);
+    reject_repeat(&mut log, move_to_new_run(create_fuel_cut(1, 1, 9000), 1, 11));
+    let retry = move_to_new_run(create_fuel_cut(0, 0, 10_000), 0, 12);
+    assert_eq!(add_frame(&mut log, retry), Some((10_000, Role::Original)));
+}
+
+#[test]
+fn rejections_of_next_runs_do_not_renew_the_window() {
+    let mut log = create_log(&[create_setpoint(3100, 0, 0, 0)]);
+    for (port, time_ms) in [(10, 9000), (11, 11_000), (12, 13_000)] {
+        reject_repeat(&mut log, move_to_new_run(create_setpoint(3100, 1, 1, time_ms), 1, port));
+        let retry = move_to_new_run(create_setpoint(3100, 0, 0, time_ms + 1100), 0, port + 1);
+        assert_eq!(add_frame(&mut log, retry), (port == 12).then_some((14_100, Role::Original)));
+    }
+}
+
+#[test]
+fn next_runs_fuel_cut_on_all_links_gets_one_result() {
+    let rearm = move_to_new_run(create_rearm(MavCmd::MAV_CMD_USER_1, 0, 1000), 0, 10);
+    let mut log = create_log(&[create_fuel_cut(0, 0, 0), rearm]);
+    let calls = [(1, 2000), (0, 2030), (2, 2031)].map(|(receiver_id, time_ms)| {
+        add_frame(&mut log, move_to_new_run(create_fuel_cut(0, 0, time_ms), receiver_id, 11))
+    });
+    assert_eq!(calls, [None, Some((2030, Role::Original)), None]);
+}
+
+#[test]
+fn retry_of_a_fuel_cut_that_was_taken_for_a_copy_is_new() {
+    let mut log = create_log(&[create_fuel_cut(0, 0, 0)]);
+    let [first, retry] = [1000, 2000].map(|time_ms| move_to_new_run(create_fuel_cut(0, 0, time_ms), 1, time_ms as u16));
+    assert_eq!(add_frame(&mut log, first), None);
+    let retry = Reception { previous_fuel_cut: Some(first.frame), ..retry };
+    assert_eq!(add_frame(&mut log, retry), Some((2000, Role::Original)));
+}
+
+#[test]
+fn next_runs_rearm_does_not_make_a_retransmission_new() {
+    let release = MavCmd::MAV_CMD_DO_GRIPPER;
+    let on_fixed_port = move_to_new_run(create_rearm(release, 5, 1500), 1, 1);
+    for rearm in [on_fixed_port, move_to_other_replica(create_rearm(release, 5, 1500))] {
+        let mut log = create_log(&[create_action(release, 4, 0), rearm]);
+        let retransmission = Reception { has_confirmation: false, ..create_action(release, 6, 2500) };
+        assert_eq!(add_frame(&mut log, retransmission), Some((0, Role::Acknowledged)));
+    }
+}
+
+#[test]
+fn duplicate_of_a_rejected_first_frame_is_no_new_call() {
+    let mut log = create_log(&[create_setpoint(3100, 0, 0, 0), create_setpoint(3200, 1, 0, 50)]);
+    reject_repeat(&mut log, create_setpoint(3100, 3, 1, 6500));
+    for time_ms in [7000, 7500, 11_000] {
+        let first_frame = create_setpoint(3100, 2, 0, time_ms);
+        reject_repeat(&mut log, Reception { sequence_reset_time: create_time(time_ms), ..first_frame });
+    }
+}
+
+#[test]
+fn setpoint_behind_a_later_one_is_new_only_after_a_wrap() {
+    for (wrap_ms, expected) in [(0, Role::Untraceable), (900, Role::Original)] {
+        let mut log = create_log(&[create_setpoint(3200, 9, 0, 100)]);
+        let delayed = Reception { sequence_wrap_time: create_time(wrap_ms), ..create_setpoint(3100, 8, 0, 1000) };
+        assert_eq!(add_frame(&mut log, delayed), Some((1000, expected)));
+    }
+}
+
+#[test]
+fn retry_of_a_fuel_cut_is_new_without_its_first_frame() {
+    for (sequence, confirmation, expected) in [(4, 1, (11_000, Role::Original)), (3, 2, (0, Role::Acknowledged))] {
+        let mut log = create_log(&[create_fuel_cut(0, 0, 0)]);
+        reject_repeat(&mut log, create_fuel_cut(2, 1, 9000));
+        assert_eq!(add_frame(&mut log, create_fuel_cut(sequence, confirmation, 11_000)), Some(expected));
+    }
+}

@@ -30,7 +30,7 @@ pub struct Link {
     pub start_time: SystemTime,
     /// When the client's sequence numbers last started from 0, which is a new run, or the Unix epoch if the port never saw that.
     pub sequence_reset_time: SystemTime,
-    /// When they last wrapped at 256, or the Unix epoch.
+    /// When they can last have wrapped at 256, or the Unix epoch.
     pub sequence_wrap_time: SystemTime,
     pub round_trips: RoundTrips,
     next_sequence: u8,
@@ -60,7 +60,9 @@ impl Link {
         }
         // A frame that goes back a little was reordered or duplicated.
         let missing_count = if usize::from(u8::MAX - distance) < MAX_HISTORY_LENGTH { 0 } else { distance };
-        if sequence <= missing_count {
+        // A client that numbers its frames to many aircraft with one counter can skip almost a whole cycle.
+        let may_skip_cycle = missing_count != distance && self.count_missing_frames(time) > MAX_HISTORY_LENGTH;
+        if sequence <= missing_count || may_skip_cycle {
             self.sequence_wrap_time = time;
         }
         if missing_count > 0 || content.is_some() {
@@ -102,6 +104,26 @@ mod tests {
     use super::*;
 
     const NOW: SystemTime = SystemTime::UNIX_EPOCH;
+
+    #[test]
+    fn reset_and_wrap_of_the_sequence_numbers_are_distinguished() {
+        for (first, second, expected) in [
+            (9, 10, (false, false)),
+            (9, 8, (false, false)),
+            (9, 1, (true, false)),
+            (255, 1, (false, true)),
+            (100, 94, (false, true)),
+        ] {
+            let (mut link, later) = (Link::new(first, NOW), NOW + Duration::from_secs(1));
+            link.add_frame(first, None, NOW);
+            link.add_frame(second, None, later);
+            assert_eq!(
+                (link.sequence_reset_time == later, link.sequence_wrap_time == later),
+                expected,
+                "{first}, {second}"
+            );
+        }
+    }
 
     #[test]
     fn call_can_have_timed_out_only_after_four_received_or_missing_frames() {

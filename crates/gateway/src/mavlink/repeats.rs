@@ -8,6 +8,9 @@
 //!   repeat gets the call's result while that stands, and `TEMPORARILY_REJECTED` otherwise.
 //! - A frame that the sender's other frames show to be old gets no acknowledgement, unless it more likely comes from a
 //!   program's next run ([`needs_acknowledgement`]).
+//!
+//! A fuel cut is the exception: its retry executes even in doubt ([`EqualCall::is_next_fuel_cut`]).
+//! journal/mavlink-repeat-rules.md has the rules, and the cases that no rule can decide.
 
 use std::time::{Duration, SystemTime};
 
@@ -125,46 +128,51 @@ impl<'a> EqualCall<'a> {
         self.entries[self.entries.len() - 1]
     }
 
+    /// Returns the logged frames whose calls `frame` can belong to, also those before this call.
+    fn iter_equal_frames(&self, frame: &Frame) -> impl Iterator<Item = &'a Frame> {
+        let frames = self.log.entries.iter().map(|entry| &entry.frame);
+        frames.filter(|other| other.digest == frame.digest && frame.is_in_window_of(other))
+    }
+
+    /// Returns whether `logged`, `successor` and the frame have increasing sequence numbers, and nothing shows two runs.
+    fn is_in_sequence(&self, reception: &Reception, logged: &Frame, successor: &Entry) -> bool {
+        let (frame, successor_reset_time, successor) = (&reception.frame, successor.link_start_time, &successor.frame);
+        let oldest =
+            self.iter_equal_frames(frame).find(|other| [frame.address, logged.address].contains(&other.address));
+        let start_time = oldest.unwrap_or(logged).arrival_time.min(logged.arrival_time).min(successor.arrival_time);
+        let has_restarted = |later: &Frame, reset_time: SystemTime| {
+            // The links of one run start at slightly different times.
+            reset_time > start_time + if later.shares_link_with(logged) { Duration::ZERO } else { COPY_WINDOW }
+        };
+        !has_restarted(frame, reception.sequence_reset_time)
+            && !successor_reset_time.is_some_and(|time| has_restarted(successor, time))
+            && !successor.is_from_other_run(logged)
+            && !successor.is_from_other_run(frame)
+            && frame.is_ahead_of(logged)
+            && (1..=frame.get_distance_from(logged)).contains(&successor.get_distance_from(logged))
+    }
+
     /// Returns whether the sender started a successor between `logged` and the frame, which therefore can't repeat `logged`.
     fn is_separated_from(&self, reception: &Reception, logged: &Frame) -> bool {
         let frame = &reception.frame;
-        // The frame can also belong to one of these frames' calls, which may be of an earlier run.
-        let equal_frames = self.log.entries.iter().map(|entry| &entry.frame);
-        let equal_frames = equal_frames.filter(|other| other.digest == frame.digest && frame.is_in_window_of(other));
-        let oldest = equal_frames.clone().find(|other| [frame.address, logged.address].contains(&other.address));
-        let start_time = logged.arrival_time.min(oldest.unwrap_or(logged).arrival_time);
+        let is_first_transmission = reception.counts_transmissions() && frame.confirmation == 0;
+        let is_distinct = |other: &Frame| other.confirmation == 0 && other.sequence != frame.sequence;
+        let is_other_call = frame.is_from_other_run(logged)
+            || (reception.is_setpoint && is_first_transmission && self.iter_equal_frames(frame).all(is_distinct));
         let is_separator = |entry: &&Entry| {
             let successor = &entry.frame;
             let is_after_logged = successor.arrival_time >= logged.arrival_time;
+            let has_same_source = frame.address == successor.address
+                || reception.previous_on_link == Some((successor.digest, successor.sequence));
             if frame.is_signed_after(successor) {
-                return is_after_logged;
-            }
-            let follows_successor = frame.is_ahead_of(successor)
-                && (frame.address == successor.address
-                    || reception.previous_on_link == Some((successor.digest, successor.sequence)));
-            // The links of one run start at slightly different times.
-            let margin = if frame.address == logged.address && frame.shares_link_with(successor) {
-                Duration::ZERO
+                is_after_logged
+            } else if has_same_source && frame.is_ahead_of(successor) {
+                (is_other_call && is_after_logged) || self.is_in_sequence(reception, logged, entry)
             } else {
-                COPY_WINDOW
-            };
-            let reset_time = entry.link_start_time.max(Some(reception.sequence_reset_time));
-            let is_in_sequence = reset_time <= Some(start_time.min(successor.arrival_time) + margin)
-                && !successor.is_from_other_run(logged)
-                && !successor.is_from_other_run(frame)
-                && frame.is_ahead_of(logged)
-                && (1..=frame.get_distance_from(logged)).contains(&successor.get_distance_from(logged));
-            let is_first_transmission = reception.counts_transmissions() && frame.confirmation == 0;
-            let is_distinct = |other: &Frame| other.confirmation == 0 && other.sequence != frame.sequence;
-            let is_other_call = frame.is_from_other_run(logged)
-                || (reception.is_setpoint && is_first_transmission && equal_frames.clone().all(is_distinct));
-            match follows_successor {
-                true => is_in_sequence || (is_other_call && is_after_logged),
-                false => {
-                    is_in_sequence
-                        && (is_first_transmission
-                            || equal_frames.clone().all(|other| other.address == successor.address))
-                }
+                // Unless one source has sent all the others, the frame can be another run's retransmission.
+                self.is_in_sequence(reception, logged, entry)
+                    && (is_first_transmission
+                        || self.iter_equal_frames(frame).all(|other| other.address == successor.address))
             }
         };
         !self.successors.last().is_some_and(|entry| frame.is_overtaken_by(&entry.frame))
@@ -260,7 +268,7 @@ impl<'a> EqualCall<'a> {
         }
     }
 
-    /// A fuel cut must not wait for the window. It is new at a replica that took the re-arm, or has answered a cut since.
+    /// A fuel cut must not wait for the window. It is new at a replica that took the re-arm, or has received a cut since.
     fn is_next_fuel_cut(&self, reception: &Reception) -> bool {
         let (frame, successor) = (&reception.frame, self.successors.last());
         let is_evidence = |entry: &&Entry| {
@@ -366,6 +374,7 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
         let send_delay = if is_leased { lease } else { Duration::ZERO };
         // The acknowledgement may be on a slower link than the frame.
         let acknowledging_entry = call.entries.iter().rfind(|entry| entry.frame.receiver_id == receiver_id);
+        // Its replica had not yet measured that link, if the sender was already known to answer pings.
         let answered_pings = |entry: &Entry| entry.frame.arrival_time < time && !entry.round_trip_time.is_zero();
         let link_delay = match acknowledging_entry.map_or(Duration::ZERO, |entry| entry.round_trip_time) {
             Duration::ZERO if is_leased && log.entries.iter().any(answered_pings) => ASSUMED_ROUND_TRIP_TIME,
