@@ -59,8 +59,9 @@ def test_retry(binary: str) -> str | None:
             time.sleep(1)
             results.append(run_program(hosts, *REPEATED_CALL))
         duration_s = time.monotonic() - start_time
-        probe_result = MavlinkClient(hosts[0], source_system=200).call_command(MAV.MAV_CMD_CONDITION_YAW, 90)
-        require_setup(probe_result == "ACCEPTED", f"a heading at replica 0 got {probe_result}; expected ACCEPTED")
+        probe_host = hosts[1 if "--no-restart" in sys.argv else 0]
+        probe_result = MavlinkClient(probe_host, source_system=200).call_command(MAV.MAV_CMD_CONDITION_YAW, 90)
+        require_setup(probe_result == "ACCEPTED", f"a heading at {probe_host} got {probe_result}; expected ACCEPTED")
         stored = [row.get("value") or row["id"] for row in reversed(get_json(hosts[1], "/v1/commands")["commands"])]
         summary = f"retry {len(results) - 1} got {results[-1]} after {duration_s:.0f} s; stored: {stored}"
         print(summary)

@@ -30,7 +30,7 @@ pub struct Link {
     pub start_time: SystemTime,
     /// When the client's sequence numbers last started from 0, which is a new run, or the Unix epoch if the port never saw that.
     pub sequence_reset_time: SystemTime,
-    /// When they can last have wrapped at 256, or the Unix epoch.
+    /// When they were last 0 or can have wrapped at 256, or the Unix epoch.
     pub sequence_wrap_time: SystemTime,
     pub round_trips: RoundTrips,
     next_sequence: u8,

@@ -435,9 +435,8 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
             return create_entry(Role::Untraceable);
         }
     }
-    // A lower sequence number from one address is an earlier one, unless the numbers have restarted or wrapped since.
-    let cycle_start_time =
-        reception.link_start_time.max(reception.sequence_reset_time).max(reception.sequence_wrap_time);
+    // A lower sequence number from one address is an earlier one, unless the numbers have passed 0 since.
+    let cycle_start_time = reception.link_start_time.max(reception.sequence_wrap_time);
     let is_decisive = |Entry { frame: other, .. }: &&Entry| {
         let is_same_cycle = other.address == frame.address && cycle_start_time <= other.arrival_time;
         other.command != frame.command || (is_setpoint && (frame.confirmation > 0 || is_same_cycle))
