@@ -40,6 +40,7 @@ MAVSDK or pymavlink compare with a call, beyond the `MAV_CMD` and the IDs. So th
    fourth too. A gateway that is never wrong therefore never answers such a client, and MAV-2 is broken either way.
 2. **A link without a measurement,** because the client answers no ping or the first answer has not arrived. A retransmission that crosses
    the acknowledgement equals one after a lost acknowledgement, as above.
+3. **A link that reorders frames by over 0.4 s.** The late frame equals one of a next run on a fixed port, which needs an answer.
 
 `mavlink_late_ack_after_timeout` shows the first case.
 

@@ -70,3 +70,12 @@ It now uses one socket, with the same assertions.
 
 For up to 5 s, an unsigned program's next run with an equal request gets the old result, `TEMPORARILY_REJECTED`, or at another replica no
 answer. So does MAVSDK's equal call. A stream of one value makes one command while that stands. The number of commits is unchanged.
+
+## What is left, and why it has no fix
+
+A next run that sends the same frame to another replica gets no answer. It equals the copy from a client with one socket for each replica (U1 of
+[the rules](mavlink-repeat-rules.md)). MAV-2 demands an answer in one history and none in the other. 829db40 answered both, which was
+[bug 58](bug-058-mavlink-replica-links.md).
+
+**Failed attempt.** We answered such a frame if its link started after the original was acknowledged. In the simulation, ATTEMPT of 3,000 seeds then had a call
+that took a surplus acknowledgement with a different request or result. A timeout is the safer error.

@@ -104,10 +104,7 @@ impl Simulation {
         };
         let is_contradicted =
             call.has_own_result && call.result == Some(TEMPORARILY_REJECTED) && rejection_ms <= execution_ms;
-        self.require_condition(
-            !is_contradicted || call.history.executed_as_retry,
-            &format!("MAV-2: a rejected call executed {}", call.request == FUEL_CUT),
-        );
+        self.require_condition(!is_contradicted || call.history.executed_as_retry, "MAV-2: a rejected call executed");
     }
 
     /// A setpoint that the log knew before its sender's later one does not execute after that.

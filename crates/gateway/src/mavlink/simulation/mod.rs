@@ -172,7 +172,7 @@ impl Simulation {
     }
 
     fn require_condition(&self, condition: bool, promise: &str) {
-        let get_trace = || self.trace[self.trace.len().saturating_sub(90)..].join("\n");
+        let get_trace = || self.trace[self.trace.len().saturating_sub(45)..].join("\n");
         assert!(condition, "seed {}: {promise}\n{:?}\n{}", self.seed, self.settings, get_trace());
     }
 
@@ -224,10 +224,9 @@ fn run_seeds(create_simulation: fn(u64) -> Simulation) {
     let mut accepted_count = 0;
     for seed in 0..seed_count {
         let mut simulation = create_simulation(seed);
-        let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| simulation.run_events())); // TEMPORARY
+        simulation.run_events();
         accepted_count += simulation.client.calls.iter().filter(|call| call.result == Some(ACCEPTED)).count() as u64;
     }
-    println!("ACCEPTED_COUNT {accepted_count}"); // TEMPORARY
     assert!(accepted_count > 10 * seed_count, "only {accepted_count} calls were accepted");
 }
 
