@@ -77,5 +77,5 @@ A next run that sends the same frame to another replica gets no answer. It equal
 [the rules](mavlink-repeat-rules.md)). MAV-2 demands an answer in one history and none in the other. 829db40 answered both, which was
 [bug 58](bug-058-mavlink-replica-links.md).
 
-**Failed attempt.** We answered such a frame if its link started after the original was acknowledged. In the simulation, ATTEMPT of 3,000 seeds then had a call
+**Failed attempt.** We answered such a frame if its link started after the original was acknowledged. In the simulation, 121 of 3,000 seeds then had a call
 that took a surplus acknowledgement with a different request or result. A timeout is the safer error.
