@@ -63,7 +63,7 @@ enum Event {
     InjectFault,
     ReceiveDatagram { replica_index: usize, datagram: Datagram, arrival_ms: u64 },
     ReceiveReply { replica_index: usize, address: SocketAddr, reply: Reply },
-    RunTask { replica_index: usize, boot: u32, task: Task },
+    RunTask { replica_index: usize, boot: u32, task: Box<Task> },
 }
 
 #[derive(Debug)]
@@ -213,7 +213,7 @@ impl Simulation {
                 Event::ReceiveReply { replica_index, address, reply } => {
                     self.receive_reply(replica_index, address, reply)
                 }
-                Event::RunTask { replica_index, boot, task } => self.run_task(replica_index, boot, task),
+                Event::RunTask { replica_index, boot, task } => self.run_task(replica_index, boot, *task),
             }
         }
     }

@@ -204,7 +204,7 @@ impl Simulation {
         let (number, boot) = (replica.transactions.start_transaction(caller, digest).unwrap(), replica.boot);
         let task =
             Task { number, reception, request, call_index, is_answered, is_like_retry: false, stage: Stage::Store };
-        self.schedule_event(COMMIT_MS, Event::RunTask { replica_index, boot, task });
+        self.schedule_event(COMMIT_MS, Event::RunTask { replica_index, boot, task: Box::new(task) });
     }
 
     pub fn run_task(&mut self, replica_index: usize, boot: u32, task: Task) {
@@ -213,7 +213,10 @@ impl Simulation {
             return;
         }
         if replica.resume_ms > self.now_ms {
-            return self.schedule_event(replica.resume_ms - self.now_ms, Event::RunTask { replica_index, boot, task });
+            return self.schedule_event(
+                replica.resume_ms - self.now_ms,
+                Event::RunTask { replica_index, boot, task: Box::new(task) },
+            );
         }
         if replica.partition_end_ms > self.now_ms && !matches!(task.stage, Stage::Send(..)) {
             return self.finish_task(replica_index, &task, None);
@@ -264,9 +267,10 @@ impl Simulation {
             Stage::Send(result, _) => return self.finish_task(replica_index, &task, Some(result)),
         };
         match next_stage {
-            Some((stage, delay_ms)) => {
-                self.schedule_event(delay_ms, Event::RunTask { replica_index, boot, task: Task { stage, ..task } })
-            }
+            Some((stage, delay_ms)) => self.schedule_event(
+                delay_ms,
+                Event::RunTask { replica_index, boot, task: Box::new(Task { stage, ..task }) },
+            ),
             None => self.finish_task(replica_index, &task, None),
         }
     }
