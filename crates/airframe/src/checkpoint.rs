@@ -111,6 +111,19 @@ impl Checkpoint {
         }
     }
 
+    /// Takes the confirmed effects of `copy` that this checkpoint lacks, and its session if this one must yield.
+    pub fn merge_copy(&mut self, copy: &Self) {
+        if self.lacks_effects(copy) {
+            self.unsent_step = None;
+            self.devices.forget_effect();
+            self.devices.merge_effects(&mut self.adopted_effects, &copy.devices, copy.adopted_effects);
+        }
+        if self.must_yield_session(copy) {
+            (self.session, self.step, self.model, self.stale_step) =
+                (copy.session, copy.step, copy.model, copy.stale_step);
+        }
+    }
+
     /// Returns whether `other` has confirmed effects of the same flight that this checkpoint lacks.
     pub fn lacks_effects(&self, other: &Self) -> bool {
         let is_same_flight =
@@ -138,10 +151,47 @@ pub fn adopt_checkpoint(data_directory: &Path, owner: CheckpointOwner) -> anyhow
     let path = data_directory.join(FILE_NAME);
     let (page, _) = read_slots(&path)?;
     let Some(page) = page.filter(|page| page.owner.is_some_and(|stored| stored != owner)) else { return Ok(()) };
+    replace_checkpoint(data_directory, owner, &page.checkpoint)
+}
+
+/// Adds to the checkpoint in `data_directory` what a start would take from those in `source_directories`, which are only
+/// read. `default_owner` is used if it names none.
+pub fn merge_checkpoints(
+    data_directory: &Path,
+    source_directories: &[PathBuf],
+    default_owner: CheckpointOwner,
+) -> anyhow::Result<()> {
+    let (Some(Page { owner, checkpoint: newest }), _) = read_slots(&data_directory.join(FILE_NAME))? else {
+        return Ok(());
+    };
+    let mut copies = vec![newest.clone()];
+    for directory in source_directories {
+        copies.extend(read_slots(&directory.join(FILE_NAME))?.0.map(|page| page.checkpoint));
+    }
+    let mut merged = newest.clone();
+    for copy in &copies {
+        merged.merge_copy(copy);
+        if newest.is_final && copy.version.boot == newest.version.boot {
+            merged.stopped_actuators = merged.stopped_actuators | copy.stopped_actuators;
+        }
+    }
+    if merged.stopped_actuators != newest.stopped_actuators {
+        // P2: a copy's `stopped_actuators` covers only the boots that it lists.
+        merged.devices.forget_boots();
+        copies.iter().for_each(|witness| newest.restore_ended_boots(witness, &mut merged.devices));
+    }
+    if (merged.get_rank(), merged.session) == (newest.get_rank(), newest.session) {
+        return Ok(());
+    }
+    replace_checkpoint(data_directory, owner.unwrap_or(default_owner), &merged)
+}
+
+fn replace_checkpoint(data_directory: &Path, owner: CheckpointOwner, checkpoint: &Checkpoint) -> anyhow::Result<()> {
+    let path = data_directory.join(FILE_NAME);
     let new_file = CheckpointFile { path: path.with_added_extension("new"), owner };
     File::create(&new_file.path)?.set_permissions(fs::metadata(&path)?.permissions())?;
     inherit_owner(&new_file.path)?;
-    new_file.write_slot(Slot::FirstSynced, &page.checkpoint)?.sync_all()?;
+    new_file.write_slot(Slot::FirstSynced, checkpoint)?.sync_all()?;
     fs::rename(&new_file.path, &path)?;
     Ok(File::open(data_directory)?.sync_all()?)
 }
@@ -219,7 +269,7 @@ impl CheckpointFile {
         Ok(page.map(|page| page.checkpoint))
     }
 
-    fn write_slot(&self, slot: Slot, checkpoint: &Checkpoint) -> io::Result<File> {
+    pub fn write_slot(&self, slot: Slot, checkpoint: &Checkpoint) -> io::Result<File> {
         let open_file = || File::options().create(true).truncate(false).write(true).open(&self.path);
         let file = open_file().or_else(|_| self.path.parent().map_or(Ok(()), fs::create_dir_all).and(open_file()))?;
         let payload = postcard::to_stdvec(&(FORMAT_VERSION, self.owner, checkpoint)).map_err(io::Error::other)?;

@@ -26,7 +26,9 @@ mod replication;
 mod signals;
 mod simulated;
 
-pub use checkpoint::{CheckpointOwner, adopt_checkpoint, read_checkpoint_owner, read_checkpoint_rank};
+pub use checkpoint::{
+    CheckpointOwner, adopt_checkpoint, merge_checkpoints, read_checkpoint_owner, read_checkpoint_rank,
+};
 pub use determinism::{TraceFrame, TraceMessage, TraceRecorder, find_concurrent_difference};
 pub use discrete_driver::{DiscreteDriverConfig, UdpDiscreteDriver};
 pub use link::{AirframeLink, LINK_BYTES};

@@ -113,15 +113,7 @@ impl Recovery {
             checkpoint.drop_tentative_setpoint();
         }
         for copy in self.iter_copies() {
-            if checkpoint.lacks_effects(copy) {
-                checkpoint.unsent_step = None;
-                checkpoint.devices.forget_effect();
-                checkpoint.devices.merge_effects(&mut checkpoint.adopted_effects, &copy.devices, copy.adopted_effects);
-            }
-            if checkpoint.must_yield_session(copy) {
-                (checkpoint.session, checkpoint.step, checkpoint.model) = (copy.session, copy.step, copy.model);
-                checkpoint.stale_step = copy.stale_step;
-            }
+            checkpoint.merge_copy(copy);
             checkpoint.version.generation = checkpoint.version.generation.max(copy.version.generation);
         }
         checkpoint.is_session_provisional &= self.replies.len() < self.quorums.list_hosts().len();
@@ -155,7 +147,7 @@ mod tests {
     use gerrow_record::{Digest, Process, ProcessSet, Sequence};
 
     use super::*;
-    use crate::checkpoint::Version;
+    use crate::checkpoint::{CheckpointFile, Slot, Version, merge_checkpoints};
     use crate::discrete::DiscreteDevices;
 
     fn send_request(devices: &mut DiscreteDevices, operation: DiscreteOperation) -> DiscreteReply {
@@ -220,6 +212,44 @@ mod tests {
             let is_surface_unproven = checkpoint.surface.unwrap().is_mark_unproven || freshness != Freshness::Current;
             assert_eq!(is_surface_unproven, reply.is_mark_unproven, "case {index}");
         }
+    }
+
+    /// Returns the checkpoint of a start on the one file that `move-data` builds from the two copies.
+    fn start_after_move(newest: Checkpoint, other: Checkpoint) -> Checkpoint {
+        let [(directory, file), (other_directory, _)] = [newest, other].map(|checkpoint| {
+            let directory = tempfile::tempdir().unwrap();
+            let file = CheckpointFile::new(directory.path(), <_>::default());
+            file.write_slot(Slot::FirstSynced, &checkpoint).unwrap();
+            (directory, file)
+        });
+        merge_checkpoints(directory.path(), &[other_directory.path().to_owned()], <_>::default()).unwrap();
+        let local = LocalCopies { stored: file.read_checkpoint().unwrap(), ..<_>::default() };
+        create_recovery(local).prepare_checkpoint(None).0
+    }
+
+    #[test]
+    fn p2_moved_checkpoint_denies_only_for_the_boots_that_another_copy_shows_to_have_ended_with_it() {
+        use ExecutionStatus::{NotExecuted, Unknown};
+        for (is_final, witness, expected) in [
+            (true, create_checkpoint(1), NotExecuted),
+            (false, create_checkpoint(1), Unknown),
+            (true, create_checkpoint(0), Unknown),
+            (true, Checkpoint { devices: <_>::default(), ..create_checkpoint(1) }, Unknown),
+        ] {
+            let witness = Checkpoint { stopped_actuators: ProcessSet::ACTUATORS, ..witness };
+            let checkpoint = start_after_move(Checkpoint { is_final, ..create_checkpoint(1) }, witness);
+            assert_eq!(query_device(&mut DiscreteDevices::new(checkpoint.devices, 0), 5).status, expected);
+        }
+    }
+
+    #[test]
+    fn p2_moved_checkpoint_has_the_effects_and_the_session_of_a_replica_that_was_never_read() {
+        let effects = crate::signals::Discretes { effect_count: 1, release_count: 1, is_fuel_cut: false };
+        let unread =
+            Checkpoint { devices: create_checkpoint(1).devices.replace_effects(effects), ..create_checkpoint(1) };
+        let newest = Checkpoint { session: 2, is_session_provisional: true, ..create_checkpoint(2) };
+        let checkpoint = start_after_move(newest, unread);
+        assert_eq!((checkpoint.session, checkpoint.devices.effects), (1, effects));
     }
 
     #[test]
