@@ -27,6 +27,15 @@ def to_float32(value: float | None) -> float | None:
     return None if value is None else struct.unpack("f", struct.pack("f", value))[0]
 
 
+def get_earliest_frame(command: Json) -> int:
+    """An executed command without `executed_frame` has executed in the window of its binding."""
+    return int(command["executed_frame"] or command["bound_frame"])
+
+
+def get_latest_frame(command: Json) -> int:
+    return int(command["executed_frame"] or command["bound_frame"] + 5)
+
+
 class Checker:
     def __init__(self, directory: Path) -> None:
         self.entries: dict[str, list[Json]] = collections.defaultdict(list)
@@ -149,7 +158,7 @@ class Checker:
                             lambda: text() + self.describe(final),
                         )
                         if final["state"] == "executed":
-                            delay_s = final["executed_frame"] * FRAME_S - request["time"]
+                            delay_s = get_earliest_frame(final) * FRAME_S - request["time"]
                             self.judge(
                                 "API-5 nothing executes after its cancellation",
                                 delay_s < (1.74 if final["value"] is not None else 0.04),
@@ -226,7 +235,7 @@ class Checker:
                     if command["state"] == "executed":
                         self.judge(
                             "API-2 executed follows the execution",
-                            command["executed_frame"] * FRAME_S < end_time + 0.025,
+                            get_earliest_frame(command) * FRAME_S < end_time + 0.025,
                             lambda: self.describe(command),
                         )
 
@@ -236,20 +245,21 @@ class Checker:
             self.judge("B2 every command gets a final state", command["state"] in FINAL_STATES, text)
             self.judge("B2 only submitted commands exist", body or command["id"].startswith("restore-"), text)
             if command["state"] == "executed":
+                self.judge("B3 a setpoint has its frame", command["executed_frame"] or command["value"] is None, text)
                 self.judge(
                     "B3 execution within 5 frames of the binding",
-                    0 <= command["executed_frame"] - command["bound_frame"] <= 5,
+                    0 <= get_earliest_frame(command) - command["bound_frame"] <= 5,
                     text,
                 )
                 self.judge(
                     "B3 execution within 5 frames of the first binding (timing)",
-                    command["executed_frame"] - command["first_bound_frame"] <= 5,
+                    get_earliest_frame(command) - command["first_bound_frame"] <= 5,
                     text,
                 )
                 start_s = body.get("issued_at_ms", command["stages"][0]["time_unix_us"] / 1000) / 1000
                 self.judge(
                     "API-4 no execution after ttl_ms",
-                    command["executed_frame"] * FRAME_S < start_s + body.get("ttl_ms", 10000) / 1000 + FRAME_S,
+                    get_earliest_frame(command) * FRAME_S < start_s + body.get("ttl_ms", 10000) / 1000 + FRAME_S,
                     text,
                 )
             if body and command["reason"] == "cancelled":
@@ -290,7 +300,7 @@ class Checker:
             for first, second in itertools.pairwise(command for command in commands if command["state"] == "executed"):
                 self.judge(
                     "API-4 execution in position order",
-                    first["executed_frame"] <= second["executed_frame"],
+                    get_earliest_frame(first) <= get_latest_frame(second),
                     lambda: self.describe(first) + self.describe(second),
                 )
             self.check_acceptance_order(aircraft)
@@ -321,7 +331,7 @@ class Checker:
         times = [self.observations[command["id"]][0][1] for command in shown]
         latest = list(
             itertools.accumulate(
-                shown, lambda first, second: max(first, second, key=lambda command: command["executed_frame"])
+                shown, lambda first, second: max(first, second, key=lambda command: get_earliest_frame(command))
             )
         )
         for command in executed:
@@ -330,7 +340,7 @@ class Checker:
             ):
                 self.judge(
                     "B3 execution in the order of the replies",
-                    latest[index - 1]["executed_frame"] <= command["executed_frame"],
+                    get_earliest_frame(latest[index - 1]) <= get_latest_frame(command),
                     lambda: self.describe(latest[index - 1]) + self.describe(command),
                 )
 
@@ -386,11 +396,11 @@ class Checker:
                     for command in self.commands.values()
                     if command["aircraft"] == aircraft and command["value"] is None and command["state"] == "executed"
                 ),
-                key=lambda command: (command["executed_frame"], command["position"] or 0),
+                key=lambda command: (get_earliest_frame(command), command["position"] or 0),
             )
             matches = []
             for command in commands:
-                frame_s = command["executed_frame"] * FRAME_S
+                frame_s = get_earliest_frame(command) * FRAME_S
                 effect = next(
                     (
                         effect
@@ -431,11 +441,11 @@ class Checker:
         executed = collections.defaultdict(list)
         for command in sorted(
             (command for command in self.commands.values() if command["state"] == "executed"),
-            key=lambda command: command["executed_frame"],
+            key=lambda command: get_earliest_frame(command),
         ):
             executed[command["aircraft"], SETPOINT_FIELDS.get(command["action"])].append(command)
         frame_times = {
-            key: [command["executed_frame"] * FRAME_S for command in commands] for key, commands in executed.items()
+            key: [get_earliest_frame(command) * FRAME_S for command in commands] for key, commands in executed.items()
         }
         previous: dict[tuple[str, int], Json] = {}
         acknowledgements = [request for request in self.entries["request"] if request["kind"] == "acknowledge"]

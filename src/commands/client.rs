@@ -88,6 +88,7 @@ pub fn print_outcome(command: &Command, is_json: bool) {
     let value = command.value.map(|value| format!(" {value}")).unwrap_or_default();
     let detail = match (command.bound_frame, command.executed_frame) {
         (Some(bound), Some(executed)) => format!("bound to frame {bound}, executed in frame {executed}"),
+        (Some(bound), None) if command.state == CommandState::Executed => format!("bound to frame {bound}"),
         _ => command.reason.clone().unwrap_or_default(),
     };
     print_line!("{}: {action}{value} on aircraft {aircraft}: {detail}", get_state_name(command.state));

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_law::driver::{
     Closure, DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus,
-    MAX_CLOSURE_LIFETIME_NS, Mark, RequestId,
+    MAX_CLOSURE_LIFETIME_NS, Mark, RequestId, UNKNOWN_EXECUTED_FRAME,
 };
 use gerrow_record::{CommandAction, CommandId, Digest, Event, Frame, Process, ProcessSet, Sequence};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ enum ExecutionResult {
     Failed(Process),
     /// It is not in the levels. Another copy may have its outcome.
     Unknown(Process),
+    /// `delay_frames` is only a lower bound.
+    SucceededInUnknownFrame(Process),
 }
 
 impl Execution {
@@ -45,9 +47,14 @@ impl Execution {
         match self.result {
             ExecutionResult::Succeeded(actuator)
             | ExecutionResult::Failed(actuator)
-            | ExecutionResult::Unknown(actuator) => Some(actuator),
+            | ExecutionResult::Unknown(actuator)
+            | ExecutionResult::SucceededInUnknownFrame(actuator) => Some(actuator),
             ExecutionResult::SucceededV2 | ExecutionResult::FailedV2 => None,
         }
+    }
+
+    fn get_successful_actuator(&self) -> Option<Process> {
+        self.get_actuator().filter(|_| !self.has_failed() && !self.is_unknown())
     }
 
     fn is_unknown(&self) -> bool {
@@ -298,6 +305,15 @@ impl DiscreteMemory {
         }
     }
 
+    /// Called when this copy may precede [`Self::postpone_effect`].
+    pub fn forget_effect_frame(&mut self) {
+        if let Some(execution) = self.effects_before.and(self.executions.back_mut())
+            && let ExecutionResult::Succeeded(actuator) = execution.result
+        {
+            execution.result = ExecutionResult::SucceededInUnknownFrame(actuator);
+        }
+    }
+
     /// Returns whether `other`, a copy from which this one may not descend, has a confirmed effect that this one lacks.
     pub fn lacks_effects(&self, other: &Self, other_adopted: AdoptedEffects) -> bool {
         self.iter_missing(other).any(|execution| !execution.is_unknown())
@@ -307,7 +323,7 @@ impl DiscreteMemory {
     /// Returns this copy's total with the releases that `other` lists, and what is left of `adopted`: its `release_count` and
     /// its `later_release`.
     fn count_releases(&self, adopted: AdoptedEffects, other: &Self) -> (u64, u64, Option<Sequence>) {
-        let is_release = |execution: &&Execution| execution.result == ExecutionResult::Succeeded(Process::CARGO);
+        let is_release = |execution: &&Execution| execution.get_successful_actuator() == Some(Process::CARGO);
         let (mut total_count, mut adopted_count) = (self.get_confirmed_effects().release_count, adopted.release_count);
         for release in self.iter_missing(other).filter(is_release) {
             // P2: a missing release may be an adopted one.
@@ -323,7 +339,9 @@ impl DiscreteMemory {
     /// Adds the confirmed effects of `other`. This copy must have no unconfirmed one.
     pub fn merge_effects(&mut self, adopted: &mut AdoptedEffects, other: &Self, other_adopted: AdoptedEffects) {
         let find_last_valve_sequence = |memory: &Self| {
-            let is_valve = |execution: &&Execution| matches!(execution.result, ExecutionResult::Succeeded(actuator) if actuator != Process::CARGO);
+            let is_valve = |execution: &&Execution| {
+                execution.get_successful_actuator().is_some_and(|actuator| actuator != Process::CARGO)
+            };
             memory.iter_confirmed().filter(is_valve).map(|execution| execution.sequence).max()
         };
         let is_valve_older = find_last_valve_sequence(self) < find_last_valve_sequence(other)
@@ -563,6 +581,9 @@ impl DiscreteMemory {
             Some((index, _)) if index == 0 && self.effects_before.is_some() => ExecutionStatus::InProgress,
             Some((_, execution)) if execution.is_unknown() => ExecutionStatus::Unknown,
             Some((_, execution)) if execution.has_failed() => ExecutionStatus::Failed,
+            Some((_, &Execution { bound_frame, result: ExecutionResult::SucceededInUnknownFrame(_), .. })) => {
+                ExecutionStatus::Executed { bound_frame, executed_frame: UNKNOWN_EXECUTED_FRAME }
+            }
             Some((_, &Execution { bound_frame, delay_frames, .. })) => {
                 ExecutionStatus::Executed { bound_frame, executed_frame: bound_frame + delay_frames.into() }
             }

@@ -109,6 +109,10 @@ impl Recovery {
             // P2: a checkpoint that is lost may have withdrawn the effect.
             checkpoint.devices.forget_effect();
         }
+        if checkpoint.unsent_step.is_some() && self.quorums.has_barriers() {
+            // P3: the effect may have waited at its barrier until a later frame.
+            checkpoint.devices.forget_effect_frame();
+        }
         if proof.is_none() {
             checkpoint.drop_tentative_setpoint();
         }

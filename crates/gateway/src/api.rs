@@ -149,6 +149,7 @@ pub struct Command {
     pub bound_frame: Option<u64>,
     /// The first frame to which two channels bound it, also if that binding has lapsed.
     pub first_bound_frame: Option<u64>,
+    /// Also null for an executed command whose device has lost the frame, which is at most 5 after `bound_frame`.
     pub executed_frame: Option<u64>,
     pub reason: Option<String>,
     /// The position among its aircraft's accepted submissions, from 1; null for a restoration, and for a command

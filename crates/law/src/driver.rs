@@ -178,3 +178,6 @@ pub enum ExecutionStatus {
     /// The device's memory does not reach back to it.
     Unknown,
 }
+
+/// The `executed_frame` of a simulated device's effect that occurred in its window, in a frame that no copy has stored.
+pub const UNKNOWN_EXECUTED_FRAME: Frame = Frame(0);

@@ -35,6 +35,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use gerrow_law::driver::UNKNOWN_EXECUTED_FRAME;
 use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::CommandState;
 use rusqlite::{Connection, OpenFlags, Params};
@@ -108,7 +109,7 @@ impl From<Entry> for Command {
             state: record.state,
             bound_frame: record.bound_frame.map(|frame| frame.0),
             first_bound_frame: record.first_bound_frame.map(|frame| frame.0),
-            executed_frame: record.executed_frame.map(|frame| frame.0),
+            executed_frame: record.executed_frame.filter(|&frame| frame != UNKNOWN_EXECUTED_FRAME).map(|frame| frame.0),
             reason: record.reason,
             position,
             operator,

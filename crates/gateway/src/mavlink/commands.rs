@@ -217,7 +217,9 @@ impl Commander {
 
     /// Returns why the execution of `command` does not answer a repeat, which then must not get `ACCEPTED`.
     async fn explain_stale_execution(&self, command: &Command) -> Result<Option<String>, ApiError> {
-        let Some(executed_frame) = command.executed_frame.filter(|_| command.state == CommandState::Executed) else {
+        let Some(executed_frame) =
+            command.executed_frame.or(command.bound_frame).filter(|_| command.state == CommandState::Executed)
+        else {
             return self.find_later_inverse(command).await;
         };
         let frame = self.gateway.get_aircraft_detail(self.aircraft)?.summary.frame;

@@ -5,7 +5,9 @@ mod level_checker;
 mod world;
 
 use gerrow_law::driver::ExecutionStatus::{self, Executed, InProgress, NotExecuted, Unknown};
+use gerrow_law::driver::UNKNOWN_EXECUTED_FRAME;
 use gerrow_record::CommandAction::{self, CutFuelValve, ReleaseCargo, RestartEngine};
+use gerrow_record::Frame;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -435,6 +437,28 @@ fn p2_late_replica_restores_an_acknowledged_effect_that_the_other_copies_hold_as
         flight.world.start_hosts();
         flight.advance_time(500);
         assert_eq!((flight.world.physics.release_count, flight.world.physics.is_fuel_cut), expected);
+    }
+}
+
+#[test]
+fn p3_effect_has_its_real_frame_or_none_after_the_loss_of_the_airframe_s_disk() {
+    // The effect is prepared in frame 2, and starts in frame 4.
+    for (is_frame_replicated, executed_frame) in [(true, Frame(4)), (false, UNKNOWN_EXECUTED_FRAME)] {
+        let mut flight = start_flight(0, SEPARATE_HOST);
+        flight.has_setpoints = false;
+        flight.execute_command(ReleaseCargo);
+        cut_links(&mut flight.world, 1..=6);
+        flight.submit_command(ReleaseCargo);
+        flight.advance_time(40);
+        flight.world.cuts.clear();
+        flight.advance_until(|flight| flight.world.physics.release_count == 2);
+        cut_links(&mut flight.world, (1..=6).filter(|_| !is_frame_replicated));
+        flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
+        flight.advance_time(100);
+        flight.world.cuts.clear();
+        flight.world.start_hosts();
+        flight.advance_until(Flight::is_idle);
+        assert_eq!(flight.outcomes[1].1, Executed { bound_frame: Frame(1), executed_frame });
     }
 }
 
