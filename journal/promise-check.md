@@ -258,7 +258,7 @@ A fleet was flown again only after its failure had led to a change.
 | Violations | Cause | Outcome |
 |---|---|---|
 | 74 `api.reply` | The product's: a replica's early 503 closed the connection. | [Fixed](bug-271-connection-closed-after-an-early-refusal.md) |
-| 3 `P3.window` | The product's: `executed_frame` was a frame early after the airframe lost its disk. | [Open](bug-270-executed-frame-of-an-inherited-effect.md) |
+| 3 `P3.window` | The product's: `executed_frame` was a frame early after the airframe lost its disk. | [Fixed](bug-270-executed-frame-of-an-inherited-effect.md) |
 | 2 `P4.deadline` | The product's: a controller's clock was a frame behind in a cold start. | [Fixed](bug-272-late-send-after-a-jump-past-the-floor.md) |
 | 2 `P4.physics` | The check's. In a cold start the computers had a frame time an hour behind for 90 ms, which no output had. Two effects came 8 and 34 ms after their bindings, and counted as an hour late. | In a cold start the binding channels' clocks count. That also catches a late effect before a step forward, which the outputs' times excused. The stored flight then held. |
 | `report.verdict` | The checker's: we had [narrowed a limit](bug-110-checkers-excuses.md) by a wrong derivation. | The earlier limit is back. No result of a second check of that flight was kept. |

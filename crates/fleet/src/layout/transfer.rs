@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use gerrow_airframe::read_checkpoint_rank;
+use gerrow_airframe::{CheckpointOwner, merge_checkpoints, read_checkpoint_rank};
 use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile, mark_as_replicated};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::Process;
@@ -96,8 +96,13 @@ pub fn transfer_data(
         write_fleet_id(&get_id_path(&directory), fleet_id)?;
     }
     for (source, host_index, store) in &transfer.copies {
-        copy_directory(source, &store.get_path(&output.path().join(&fleet.hosts[*host_index])))
-            .with_context(|| format!("cannot copy {}", source.display()))?;
+        let destination = store.get_path(&output.path().join(&fleet.hosts[*host_index]));
+        copy_directory(source, &destination).with_context(|| format!("cannot copy {}", source.display()))?;
+        if let Store::Aircraft(ProcessId { aircraft, process: Process::AIRFRAME }) = *store {
+            let owner = CheckpointOwner { fleet_id: Some(fleet_id.0), aircraft };
+            merge_checkpoints(&destination, &transfer.list_copies(*store), owner)
+                .with_context(|| format!("cannot merge the checkpoints of aircraft {aircraft}"))?;
+        }
     }
     for (source, host_index) in list_token_copies(&fleet, old_fleet.as_ref(), &host_directories, &journals.successions)
     {
