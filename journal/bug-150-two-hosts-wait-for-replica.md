@@ -8,6 +8,7 @@ is only one other host.
 
 **Why two machines have no fix.** Take two runs in which the second machine stops answering. In one it is dead for good. In the other only the link is cut, and the first
 machine then loses its disk. The airframe sees the same in both until that loss. Reporting `executed` is right in the first, and in the second lets the restart reopen an acknowledged fuel cut, which is bug 2 and worse.
+The physics' `applied_effects` is no second copy: it is volatile, and on the airframe's machine.
 
 **Failed attempt.** Where the gateway has machines of its own, each kept a *ground replica*, and a majority of those could hold an outcome's second copy. The script passed. But an aircraft must start without its ground link, so
 reads did not always meet those writes. Testers undid acknowledged effects in three ways: [262](bug-262-late-ground-replica.md), [331](bug-331-ground-replica-is-skipped.md) and [333](bug-333-blank-start-skips-ground-replica.md).
