@@ -72,6 +72,10 @@ def gateway(fleet, page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def advance_stopped_clock(page, duration_ms):
+    page.evaluate(f"performance.now = (timeMs => () => timeMs)(performance.now() + {duration_ms})")
+
+
 def get_badges(page):
     return page.locator(".submissions .badge")
 
@@ -347,6 +351,7 @@ def test_rejection_of_a_repeated_attempt_lets_no_command_overtake_the_first(gate
     held_routes = []
     page.evaluate("AbortSignal.timeout = () => undefined")
     page.route("**/v1/aircraft/0/commands", lambda route: held_routes.append(route), times=1)
+    gateway.stop_clock()
     send_hazard(page, RESTART)
     send_hazard(page, CUT)
     held_routes[0].abort()
@@ -401,3 +406,70 @@ def test_setpoint_to_many_aircraft_is_not_stored_for_each_reply(fleet, page):
     page.reload()
     expect(page.locator(".summaries")).to_contain_text("100 executed")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_unanswered_command_holds_every_later_one_but_a_fuel_cut(gateway, page):
+    gateway.unanswered_actions.add("release-cargo")
+    gateway.stop_clock()
+    for label in (RELEASE, CUT, RESTART):
+        send_hazard(page, label)
+    advance_stopped_clock(page, 2000)
+    gateway.wait_for_commands(1)
+    gateway.unanswered_actions.clear()
+    gateway.wait_for_commands(3)
+    assert gateway.list_actions() == ["cut-fuel-valve", "release-cargo", "restart-engine"]
+
+
+def test_p3_gateway_refuses_the_command_that_a_fuel_cut_has_overtaken(fleet, page):
+    def drop_restart(route):
+        route.abort() if route.request.post_data_json["action"] == "restart-engine" else route.fallback()
+
+    open_aircraft(page, fleet.url)
+    page.route("**/v1/aircraft/0/commands", drop_restart)
+    with page.expect_request("**/v1/aircraft/0/commands") as first_attempt:
+        send_hazard(page, RESTART)
+    send_hazard(page, CUT)
+    expect(get_badges(page).first).to_have_text("executed")
+    body = first_attempt.value.post_data_json | {"ttl_ms": 120_000}
+    command = fleet.send_request("aircraft/0/commands?wait_ms=10000", body)
+    assert "issued later" in str(command["reason"])
+    expect(get_badges(page)).to_have_text(["executed", "refused"])
+
+
+@pytest.mark.xfail(reason="bug 321", strict=True, raises=AssertionError)
+def test_unanswered_release_holds_a_setpoint_for_at_most_2_s(gateway, page):
+    gateway.unanswered_actions.add("release-cargo")
+    gateway.stop_clock()
+    send_hazard(page, RELEASE)
+    enter_text(page, "Heading (°)", "95")
+    advance_stopped_clock(page, 2000)
+    for _ in range(8):
+        page.wait_for_event("requestfailed", lambda request: request.method == "POST")
+    assert gateway.list_actions() == ["set-heading"]
+
+
+@pytest.mark.parametrize(("reply_delay_ms", "expected_unexpired_count"), [(4000, 15), (11_000, 3)])
+def test_group_setpoint_expires_in_the_tab_only_without_replies(
+    fleet, gateway, page, reply_delay_ms, expected_unexpired_count
+):
+    template, routes = fleet.send_request("aircraft")["aircraft"][0], []
+    statuses = [template | {"number": number} for number in range(15)]
+    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": statuses}))
+    page.route("**/v1/aircraft/*/commands", lambda route: routes.append(route))
+    page.evaluate("AbortSignal.timeout = () => undefined; location.hash = '#/'")
+    expect(page.get_by_label("Select aircraft 14")).to_be_attached()
+    gateway.stop_clock()
+    page.get_by_role("button", name="Select matches").click()
+    page.get_by_text("Send a setpoint to 15 selected aircraft").click()
+    enter_text(page, "Heading (°)", "95")
+    page.get_by_role("button", name="Send", exact=True).click()
+    remaining_times_ms = []
+    for round_index in range(5):
+        wait_until(lambda: page.wait_for_timeout(20) or len(routes) == 3, "3 requests")
+        advance_stopped_clock(page, reply_delay_ms)
+        for route in [routes.pop() for _ in range(3)]:
+            body = route.request.post_data_json
+            remaining_times_ms.append(body["ttl_ms"] - round_index * reply_delay_ms)
+            route.fulfill(json=body | {"state": "executed", "reason": None})
+    assert sum(time_ms > 0 for time_ms in remaining_times_ms) == expected_unexpired_count
+    assert max(remaining_times_ms) == 10_000

@@ -2,7 +2,7 @@
 
 Steps: start the gateway of a fleet of 400, and the five hosts that fly aircraft 0, 80, 160, 240 and 320. Open the
 console through a TCP proxy that delays each direction by 40 ms. Select all aircraft, and confirm a heading. Count the
-commands that reach the gateway after their 10 s. Control: the proxy has no delay.
+commands that reach the gateway after their time to live. Control: the proxy has no delay.
 Promises: B2, B8, CON-1; CHANGELOG.md, "a setpoint to the whole fleet no longer expires in the tab".
 """
 
@@ -76,10 +76,8 @@ def test_group_setpoint(binary: str) -> str | None:
         finally:
             browser.close()
     delays_s = [command["stages"][0]["time_unix_us"] / 1e6 - start_time for command in commands]
-    late_count = sum(delay_s > 10 for delay_s in delays_s)
-    summary = (
-        f"{late_count} of 400 arrived after 10 s, the last after {max(delays_s):.1f} s; the flying ones are {states}"
-    )
+    late_count = sum(delay_s > command["ttl_ms"] / 1000 for delay_s, command in zip(delays_s, commands, strict=True))
+    summary = f"{late_count} of 400 arrived expired, the last after {max(delays_s):.1f} s; the flying ones are {states}"
     print(summary)
     return summary if late_count else None
 

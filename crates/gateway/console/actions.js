@@ -7,6 +7,9 @@
  *   has a `period`.
  */
 
+/** No command can execute later than this after its acceptance. */
+export const MAX_TTL_MS = 120_000;
+
 /** @type {Quantity[]} */
 export const QUANTITIES = [
   { field: "altitude_m", action: "set-altitude", label: "Altitude", unit: "m", largeChange: 1000, minSpan: 40 },

@@ -1,6 +1,14 @@
 // The command history: a table of commands with their stages, and the view that searches it.
 
-import { HAZARD_LABELS, QUANTITIES, describeOutcome, describeRequest, isFinal, isPermitted } from "./actions.js";
+import {
+  HAZARD_LABELS,
+  MAX_TTL_MS,
+  QUANTITIES,
+  describeOutcome,
+  describeRequest,
+  isFinal,
+  isPermitted,
+} from "./actions.js";
 import { getCommandPath, searchHistory } from "./api.js";
 import { RETRY_DELAY_MS, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, formatTime } from "./dom.js";
@@ -11,8 +19,6 @@ import { createRow, createTable } from "./table.js";
 
 const STATES = ["queued", "sent", "bound", "executed", "failed", "refused", "lost", "unknown"];
 const ACTIONS = [...QUANTITIES.map(({ action }) => action), ...Object.keys(HAZARD_LABELS)];
-/** No command can execute later than this after its acceptance. */
-const MAX_TTL_MS = 120_000;
 const HEADINGS = ["Time (UTC)", "ID", "Aircraft", "Command", "State", "Cause and stages (ms)", "Operator", ""];
 
 /** @param {Command} command */

@@ -4,7 +4,7 @@
 // retry repeats its ID, which the gateway deduplicates (P2), and its `issued_at_ms`, by which the gateway expires it
 // and orders it among the aircraft's setpoints (journal/console-order.md).
 
-import { FUEL_CUT, HAZARD_ACTUATORS, HAZARD_LABELS, INVERSE_ACTIONS, isFinal } from "./actions.js";
+import { FUEL_CUT, HAZARD_ACTUATORS, HAZARD_LABELS, INVERSE_ACTIONS, MAX_TTL_MS, isFinal } from "./actions.js";
 import { getCommandPath, isProcessDown } from "./api.js";
 import { RETRY_DELAY_MS, getGatewayTimeMs, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
 import { openStoredValue } from "./storage.js";
@@ -23,6 +23,10 @@ import { openStoredValue } from "./storage.js";
 /** A browser opens six connections to a host, and a request that waits for one is already using up its timeout. */
 const MAX_PARALLEL_REQUESTS = 3;
 const TTL_MS = 10_000;
+/** An unsent setpoint with less than this left gets this much more, while the gateway accepts those ahead of it. */
+const TTL_EXTENSION_MS = TTL_MS / 2;
+/** A fuel cut leaves the tab after this long, even if an earlier command has no reply. The gateway then refuses that one. */
+const FUEL_CUT_QUEUE_TIMEOUT_MS = 1500;
 /** A command that is held in the tab leaves it this long before its expiry. */
 const EXPIRY_MARGIN_MS = 3000;
 /** A retry waits this many times `RETRY_DELAY_MS` for its outcome, even if a fuel cut follows it. */
@@ -40,8 +44,13 @@ function getIssueTimeMs(previousMs) {
 }
 
 /** @param {number} issuedAtMs */
-function hasExpired(issuedAtMs) {
-  return getGatewayTimeMs() > issuedAtMs + TTL_MS;
+function hasExpired(issuedAtMs, ttlMs = TTL_MS) {
+  return getGatewayTimeMs() > issuedAtMs + ttlMs;
+}
+
+/** @param {import("./api.js").CommandRequest} request */
+function hasRequestExpired({ issued_at_ms, ttl_ms }) {
+  return hasExpired(issued_at_ms, ttl_ms);
 }
 
 /** A duplicate of the tab may repeat a rejected request until it expires. @param {Submission} submission */
@@ -73,6 +82,14 @@ function getSuccessorId(id) {
   return `${prefix}-${digits}-${Number(count) + 1}`;
 }
 
+/** @param {Promise<unknown>} earlierDeliveries @param {number} issuedAtMs of the fuel cut */
+async function waitForFuelCutTurn(earlierDeliveries, issuedAtMs) {
+  const getRemainingMs = () => issuedAtMs + FUEL_CUT_QUEUE_TIMEOUT_MS - getGatewayTimeMs();
+  while (getRemainingMs() > 0) {
+    if (await Promise.race([earlierDeliveries.then(() => true), waitForDelay(getRemainingMs())])) return;
+  }
+}
+
 /** Returns a function that runs at most `MAX_PARALLEL_REQUESTS` tasks at once. A priority is read when a slot becomes
  * free, and of the tasks with the highest, the newest goes first. */
 function createLimiter() {
@@ -97,7 +114,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
   /** Newest first. */
   let submissions = storage.loadValue();
   let lastIssueTimeMs = Math.max(0, ...submissions.map(getLastIssueTimeMs));
-  /** By aircraft. @type {Map<number, Promise<void>>} */
+  /** By aircraft: the end of its queue, and the latest issue time in it.
+   * @type {Map<number, {delivery: Promise<unknown>, issuedAtMs: number}>} */
   const lastDeliveries = new Map();
   const limitTask = createLimiter();
   /** The aircraft with an open non-repeatable command. @type {Set<number>} */
@@ -136,8 +154,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     if (signal.aborted) return;
     // A dismissed command keeps its position in the queue for as long as it can execute.
     submissions = newSubmissions.filter(
-      ({ isDismissed, request, outcome }) =>
-        !isDismissed || !(isFinal(outcome.state) || hasExpired(request.issued_at_ms)),
+      ({ isDismissed, request, outcome }) => !isDismissed || !(isFinal(outcome.state) || hasRequestExpired(request)),
     );
     const urgent = submissions.filter(
       ({ request, outcome }) => request.action in HAZARD_LABELS && !isFinal(outcome.state),
@@ -157,6 +174,22 @@ export function createSubmissionStore(operator, handleChange, signal) {
     storeSubmissions(submissions, submission.request.action in HAZARD_LABELS || outcome.state === "rejected");
   }
 
+  /** On a long link, a setpoint to the whole fleet takes longer than `TTL_MS` to send. `ttl_ms` is part of the body's
+   * comparison, so it changes only before the first attempt. @param {number} acceptedAircraft whose command got a reply */
+  function extendUnsentSetpoints(acceptedAircraft) {
+    const expiring = submissions.filter(
+      ({ aircraft, request, attemptCount }) =>
+        attemptCount === 0 &&
+        aircraft !== acceptedAircraft &&
+        !urgentAircraft.has(aircraft) &&
+        request.ttl_ms + TTL_EXTENSION_MS <= MAX_TTL_MS &&
+        hasExpired(request.issued_at_ms, request.ttl_ms - TTL_EXTENSION_MS) &&
+        !hasRequestExpired(request),
+    );
+    for (const { request } of expiring) request.ttl_ms += TTL_EXTENSION_MS;
+    if (expiring.length) storeSubmissions();
+  }
+
   /** Returns whether a gateway gave a definite reply. @param {Submission} submission */
   async function sendAttempt(submission) {
     // Only the first attempt can vouch that no gateway and no aircraft has seen the ID.
@@ -166,6 +199,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     };
     try {
       setOutcome(submission, await sendRequest("POST", `aircraft/${submission.aircraft}/commands`, createBody));
+      extendUnsentSetpoints(submission.aircraft);
       return true;
     } catch (error) {
       // A 4xx reply proves that this attempt was not stored, but says nothing about another one.
@@ -189,9 +223,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     const { aircraft, request, outcome } = submission;
     const [next] = listLaterSubmissions(aircraft, request.issued_at_ms);
     const isCorrected = !(request.action in HAZARD_LABELS) && next?.request.action === request.action;
-    return (
-      !hasExpired(request.issued_at_ms) && !isCorrected && !isFinal(outcome.state) && submissions.includes(submission)
-    );
+    return !hasRequestExpired(request) && !isCorrected && !isFinal(outcome.state) && submissions.includes(submission);
   }
 
   /** @param {Submission} submission */
@@ -206,16 +238,22 @@ export function createSubmissionStore(operator, handleChange, signal) {
   async function deliverUntilExpiry(submission) {
     const delivery = deliverSubmission(submission).then(() => true);
     while (!(await Promise.race([delivery, waitForDelay(RETRY_DELAY_MS)]))) {
-      if (hasExpired(submission.request.issued_at_ms)) return;
+      if (hasRequestExpired(submission.request)) return;
     }
   }
 
-  /** Parallel requests can overtake each other, so each aircraft has one in flight.
+  /** Parallel requests can overtake each other, so each aircraft has one in flight, besides an overdue fuel cut.
    * @param {Submission} submission @param {(submission: Submission) => Promise<void>} deliver */
   function sendSubmission(submission, deliver = deliverUntilExpiry) {
     setOutcome(submission, { state: "sending", reason: null });
-    const delivery = Promise.resolve(lastDeliveries.get(submission.aircraft)).then(() => deliver(submission));
-    lastDeliveries.set(submission.aircraft, delivery);
+    const [{ aircraft, request }, issuedAtMs] = [submission, getLastIssueTimeMs(submission)];
+    const previous = lastDeliveries.get(aircraft) ?? { delivery: Promise.resolve(), issuedAtMs: 0 };
+    // After a step of its clock, the gateway would take the earlier command for the later one.
+    const mayOvertake = request.action === FUEL_CUT && previous.issuedAtMs < issuedAtMs;
+    const start = mayOvertake ? waitForFuelCutTurn(previous.delivery, issuedAtMs) : previous.delivery;
+    const delivery = Promise.all([previous.delivery, start.then(() => deliver(submission))]);
+    lastDeliveries.set(aircraft, { delivery, issuedAtMs: Math.max(previous.issuedAtMs, issuedAtMs) });
+    delivery.then(() => lastDeliveries.get(aircraft)?.delivery === delivery && lastDeliveries.delete(aircraft));
   }
 
   /** A confirmation is valid for one time to live. @param {Submission} submission @param {Retry} retry */
@@ -290,7 +328,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
       };
       pollActuator();
       // An expired or accepted command can't be overtaken.
-      const isOrdered = () => isDelivered || isAccepted || hasExpired(submission.request.issued_at_ms);
+      const isOrdered = () => isDelivered || isAccepted || hasRequestExpired(submission.request);
       for (let waitCount = 0; !isOrdered() || isAwaited(); waitCount += 1) {
         const isActuatorDown = downPollCount >= MIN_DOWN_POLL_COUNT;
         if (waitCount >= MIN_RETRY_WAIT_COUNT && isOrdered() && mustYield(submission, retry, isActuatorDown)) break;
@@ -326,7 +364,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
   /** @param {Submission} submission */
   async function refreshOutcome(submission) {
     if (!needsLookup(submission) || submission.outcome.state === "sending") return;
-    const isExpired = hasExpired(submission.request.issued_at_ms);
+    const isExpired = hasRequestExpired(submission.request);
     try {
       setOutcome(submission, await sendRequest("GET", getCommandPath(submission.request.id)));
     } catch (error) {
@@ -345,7 +383,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     for (const submission of open.sort((first, second) => first.request.issued_at_ms - second.request.issued_at_ms)) {
       submission.outcome.state = "unknown";
       submission.attemptCount ||= 1;
-      if (!hasExpired(submission.request.issued_at_ms)) sendSubmission(submission);
+      if (!hasRequestExpired(submission.request)) sendSubmission(submission);
     }
   }
 
@@ -368,7 +406,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
      * @param {number} aircraft @param {string} action */
     listPendingValues: (aircraft, action) =>
       submissions.flatMap(({ aircraft: number, request, outcome: { state } }) => {
-        const isPending = state === "executed" ? !hasExpired(request.issued_at_ms) : !isFinal(state);
+        const isPending = state === "executed" ? !hasRequestExpired(request) : !isFinal(state);
         return number === aircraft && request.action === action && isPending ? (request.value ?? []) : [];
       }),
     /** A cancellation also withdraws an earlier retry. @param {string} id */

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::{ChainRecord, Issuer, Origin, Outcome, SignedCommand};
 
+pub const CONSOLE_ID_PREFIX: &str = "console-";
+
 /// What is known about a command's acceptance. Version 3 of the journal stored the first two variants, as an `Option`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Acceptance {
@@ -97,6 +99,11 @@ impl CommandRecord {
         let time_ms = self.get_origin().map(Origin::get_issue_time_ms).or(self.get_start_time_ms());
         let is_rollback = self.get_origin().is_some_and(|origin| origin.issuer == Issuer::Rollback);
         time_ms.filter(|_| self.restores.is_none() && !is_rollback && self.spec.action.get_setpoint_index().is_some())
+    }
+
+    /// Returns the issue time of a command of the web console, which generates its IDs with [`CONSOLE_ID_PREFIX`].
+    pub fn get_console_time_ms(&self) -> Option<u64> {
+        self.get_origin()?.issued_at_ms.filter(|_| self.spec.id.as_str().starts_with(CONSOLE_ID_PREFIX))
     }
 
     /// Returns the command's rank among the setpoints: its sequence number, or that of the command that it restores.

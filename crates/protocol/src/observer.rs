@@ -21,6 +21,8 @@ const STREAM_TIMEOUT_FRAMES: u16 = 5;
 /// After a request for repair, the channels vote to both controllers for longer than this. The requests themselves
 /// end after a few missed frames.
 const REPAIR_FRAMES: u64 = 8;
+/// For a controller's view of a discrete actuator: three missing heartbeats, as at the gateway.
+const HEARTBEAT_TIMEOUT_FRAMES: u16 = 140;
 /// For any other peer: three of the longest intervals between its clock probes.
 const PROBE_TIMEOUT_FRAMES: u16 = 1250;
 /// Missed frames that are at most this far apart form one run.
@@ -191,7 +193,11 @@ impl Observer {
                 self.add_observation(frame, peer, Omitted { count });
             }
             if self.process.is_computer() && peer != self.process && !self.get_streaming_peers().contains(&peer) {
-                self.count_unheard_frames(peer, interval_frames, PROBE_TIMEOUT_FRAMES, frame);
+                let timeout_frames = match (self.process.get_role(), peer.get_role()) {
+                    (Role::Controller(_), Role::DiscreteActuator) => HEARTBEAT_TIMEOUT_FRAMES,
+                    _ => PROBE_TIMEOUT_FRAMES,
+                };
+                self.count_unheard_frames(peer, interval_frames, timeout_frames, frame);
             }
         }
     }

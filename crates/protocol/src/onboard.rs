@@ -15,7 +15,7 @@ use crate::context::{Context, Endpoint, Machine};
 use crate::controller::Controller;
 use crate::lane::Lane;
 use crate::message::{Condition, Heartbeat, Message, RoleReport, get_heartbeat_interval_frames};
-use crate::node::{DiscreteReply, LogReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
+use crate::node::{DiscreteReply, LogReply, Node, Outbox, SensorDriver, SurfaceReport, TrafficClass, Wakeup};
 use crate::observer::Observer;
 use crate::sensor::Sensor;
 use crate::wire::{Authenticated, Codec, record_mismatch};
@@ -125,7 +125,12 @@ impl OnboardNode {
             report,
             observations: self.observer.take_page(),
         };
-        context.send_message([Process::GATEWAY], &Message::Heartbeat(heartbeat));
+        let message = Message::Heartbeat(heartbeat);
+        context.send_message([Process::GATEWAY], &message);
+        // An idle actuator sends little else, and its silence must be observed also while no gateway listens.
+        if context.get_process().get_role() == Role::DiscreteActuator {
+            context.send_in_class(Process::CONTROLLERS, TrafficClass::Background, &message);
+        }
     }
 }
 

@@ -26,7 +26,7 @@ pub enum RejectionCause {
     Overtaken,
     #[error("the gateway restarted before it could execute")]
     GatewayRestarted,
-    #[error("a setpoint that was issued later has replaced it")]
+    #[error("a fuel cut or a setpoint that was issued later has replaced it")]
     Superseded,
     #[error("its ID already names another command in the aircraft's logs")]
     IdConflict,

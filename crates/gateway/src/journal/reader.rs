@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use gerrow_protocol::uplink::{CommandRecord, JournalSummary, MAX_ISSUE_LEAD_MS};
+use gerrow_protocol::uplink::{CONSOLE_ID_PREFIX, CommandRecord, JournalSummary, MAX_ISSUE_LEAD_MS, MAX_TTL_MS};
 use gerrow_record::{CommandAction, CommandId, Process};
 use rusqlite::{Connection, Params, Transaction, params};
 
@@ -152,7 +152,12 @@ impl JournalView<'_> {
 
     /// Returns [`JournalSummary::ranked_setpoints`].
     fn list_ranked_setpoints(&self, aircraft: u32, now_unix_ms: u64) -> Result<Vec<CommandRecord>> {
-        let mut entries = Vec::new();
+        // Any command that was issued before an older fuel cut has expired.
+        let first_key = now_unix_ms.saturating_sub(u64::from(MAX_TTL_MS) + MAX_ISSUE_LEAD_MS) as i64 * 1000;
+        let sql = "SELECT entry FROM commands INDEXED BY by_aircraft
+                   WHERE aircraft = ? AND order_key >= ? AND action = ? AND instr(id, ?) = 1";
+        let parameters = params![aircraft, first_key, CommandAction::CutFuelValve.get_name(), CONSOLE_ID_PREFIX];
+        let mut entries = query_rows::<Entry>(&self.connection, sql, parameters)?;
         for action in CommandAction::SETPOINTS {
             let sql = "SELECT entry FROM commands INDEXED BY by_setpoint_time
                        WHERE aircraft = ? AND action = ? AND setpoint_time_ms <= ? ORDER BY setpoint_time_ms DESC LIMIT 1";

@@ -1,4 +1,4 @@
-//! Keeps each setpoint at the value that an operator issued last.
+//! Keeps each setpoint at the value that an operator issued last, and the console's commands from following a later fuel cut.
 
 use gerrow_record::{CommandSpec, CommandState, Event, Note, Process, RejectionCause};
 
@@ -22,6 +22,8 @@ pub struct LatestSetpoints {
     /// The executed command with the highest [`CommandRecord::get_original_sequence`].
     latest: [Option<CommandRecord>; 3],
     issued_at_ms: [Option<u64>; 3],
+    /// The latest issue time of a fuel cut from the console.
+    console_cut_ms: Option<u64>,
     /// Since when the surface has been seen without `latest`.
     reverted_since_ns: [Option<i64>; 3],
     last_restore_ns: Option<i64>,
@@ -30,6 +32,10 @@ pub struct LatestSetpoints {
 impl LatestSetpoints {
     /// Takes in an accepted command, whatever its outcome.
     pub fn observe_issue(&mut self, record: &CommandRecord, now_unix_ms: u64) {
+        if record.spec.action.get_actuator() == Process::FUEL {
+            let times_ms = self.console_cut_ms.into_iter().chain(record.get_console_time_ms());
+            self.console_cut_ms = times_ms.filter(|&time_ms| is_plausible(time_ms, now_unix_ms)).max();
+        }
         let Some(index) = record.spec.action.get_setpoint_index() else { return };
         let times_ms = self.issued_at_ms[index].into_iter().chain(record.get_setpoint_time_ms());
         self.issued_at_ms[index] = times_ms.filter(|&time_ms| is_plausible(time_ms, now_unix_ms)).max();
@@ -63,6 +69,14 @@ impl LatestSetpoints {
         })
     }
 
+    /// P3: returns whether `record` is from the console, and a fuel cut that was issued later there has been accepted. The
+    /// console sends a fuel cut without the reply to an earlier command, which must then not execute after it.
+    pub fn is_overtaken(&self, record: &CommandRecord, now_unix_ms: u64) -> bool {
+        let times_ms = record.get_console_time_ms().zip(self.console_cut_ms);
+        record.spec.action.get_actuator() != Process::FUEL
+            && times_ms.is_some_and(|(issued_ms, cut_ms)| issued_ms < cut_ms && is_plausible(cut_ms, now_unix_ms))
+    }
+
     /// Returns the latest command for setpoint `index`, if the restoration of an older one has executed after it.
     pub fn find_displaced(&self, index: usize) -> Option<&CommandRecord> {
         let executed_rank = self.executed[index].as_ref()?.get_original_sequence();
@@ -76,13 +90,16 @@ fn is_plausible(issued_at_ms: u64, now_unix_ms: u64) -> bool {
 }
 
 impl Uplink {
-    /// Rejects the unsigned setpoints that `fetched` would have superseded, had the journal held it at their acceptance.
+    /// Rejects the unsigned commands that `fetched` would have superseded, had the journal held it at their acceptance.
     pub(super) fn reject_superseded_setpoints(&mut self, fetched: &CommandRecord) {
         let now_unix_ms = self.estimate_unix_ms();
         let later_ms = fetched.get_setpoint_time_ms().filter(|&time_ms| is_plausible(time_ms, now_unix_ms));
-        for open in self.queue.iter_mut().filter(|open| open.record.spec.action == fetched.spec.action) {
+        for open in self.queue.iter_mut().filter(|open| open.get_sent().is_none()) {
             let issued_at_ms = open.record.get_origin().and_then(|origin| origin.issued_at_ms);
-            if open.get_sent().is_none() && issued_at_ms.is_some() && issued_at_ms < later_ms {
+            let is_replaced =
+                open.record.spec.action == fetched.spec.action && issued_at_ms.is_some() && issued_at_ms < later_ms;
+            let is_cut = fetched.spec.action.get_actuator() == Process::FUEL;
+            if is_replaced || is_cut && self.setpoints.is_overtaken(&open.record, now_unix_ms) {
                 open.reject_command(RejectionCause::Superseded, self.time.get_now_ns());
             }
         }

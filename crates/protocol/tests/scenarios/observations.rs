@@ -17,7 +17,9 @@ fn collect_reports(aircraft: &mut Aircraft) -> Reports {
     let reports = Reports::default();
     let filter_reports = Rc::clone(&reports);
     aircraft.rewrite_packets(move |packet| {
-        if let Message::Heartbeat(heartbeat) = &packet.message {
+        if let Message::Heartbeat(heartbeat) = &packet.message
+            && packet.involves_process(Process::GATEWAY)
+        {
             let observations = heartbeat.observations.observations.iter();
             filter_reports.borrow_mut().extend(observations.map(|entry| (packet.sender, entry.subject, entry.change)));
         }
@@ -114,5 +116,21 @@ fn each_silence_and_restart_beyond_the_rate_limit_is_counted() {
             _ => 0,
         });
         assert_eq!(counts.sum::<u32>(), FAULT_COUNT, "{subject}");
+    }
+}
+
+#[test]
+fn controllers_report_each_silence_of_an_actuator_that_the_gateway_would() {
+    let mut aircraft = Aircraft::start_flying();
+    let reports = collect_reports(&mut aircraft);
+    for pause_ms in [1500, 3000, 3000] {
+        aircraft.pause_process(Process::FUEL, pause_ms * MILLISECOND_NS);
+        aircraft.run_frames(200);
+    }
+    for controller in Process::CONTROLLERS {
+        let reports = reports.borrow();
+        let changes = reports.iter().filter(|report| (report.0, report.1) == (controller, Process::FUEL));
+        let expected = [Entered(Condition::Silent), Left(Condition::Silent)].repeat(2);
+        assert_eq!(Vec::from_iter(changes.map(|report| report.2)), expected, "{controller}");
     }
 }

@@ -152,6 +152,22 @@ fn summary_has_the_latest_issue_time_and_the_last_execution_that_is_no_restorati
 }
 
 #[test]
+fn summary_has_the_console_s_recent_fuel_cuts() {
+    let (_directory, mut writer, reader) = create_journal();
+    let rows = [
+        ("console-recent", CommandAction::CutFuelValve),
+        ("console-release", CommandAction::ReleaseCargo),
+        ("program", CommandAction::CutFuelValve),
+    ];
+    for ((id, action), sequence) in rows.into_iter().zip(1..) {
+        let write = create_transition(0, &create_spec(id, action), CommandState::Executed, sequence);
+        writer.commit_writes(&[write]).unwrap();
+    }
+    let ranked = reader.begin_read().unwrap().read_summary(0).unwrap().ranked_setpoints;
+    assert_eq!(Vec::from_iter(ranked.iter().map(|record| record.spec.id.as_str())), ["console-recent"]);
+}
+
+#[test]
 fn summary_has_the_last_execution_with_another_value() {
     use CommandState::{Executed, Refused};
     let (_directory, mut writer, reader) = create_journal();

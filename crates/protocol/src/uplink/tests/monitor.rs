@@ -159,3 +159,22 @@ fn process_that_stops_in_order_is_silent_at_once() {
     gateway.run_frames(1);
     assert_eq!(get_status(&gateway).processes[0].health, Health::Silent);
 }
+
+#[test]
+fn p5_lane_that_has_not_started_is_no_evidence_of_flight() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.update_lanes(|_, report| report.first_epoch = None);
+    assert_eq!(gateway.wait_until(|gateway| get_status(gateway).mode != AircraftMode::Flying), Some(70));
+    assert_eq!(get_status(&gateway).mode, AircraftMode::Unreachable);
+
+    gateway.uplink = Uplink::new(create_config(Process::GATEWAY), complete_journal(Default::default()), gateway.now_ns);
+    gateway.run_frames(50);
+    assert_eq!(get_status(&gateway).mode, AircraftMode::Connecting);
+    for (safe_state, expected) in [(true, AircraftMode::SafeState), (false, AircraftMode::Flying)] {
+        gateway.update_lanes(|index, report| {
+            (report.first_epoch, report.safe_state) = ((index == 0).then_some(EPOCH), index == 0 && safe_state)
+        });
+        gateway.run_frames(1);
+        assert_eq!(get_status(&gateway).mode, expected);
+    }
+}

@@ -240,3 +240,48 @@ fn generated_id_within_the_clock_lead_of_the_start_waits_for_the_setpoint_that_s
     let expected = (None, Some(RejectionCause::Superseded));
     assert_eq!((gateway.get_signed("older"), gateway.journal["older"].rejection_cause), expected);
 }
+
+/// Submits a generated ID that was issued `age_ms` ago, and returns why it is rejected.
+fn submit_dated(gateway: &mut TestGateway, id: &str, action: CommandAction, age_ms: u64) -> Option<RejectionCause> {
+    let issued_at_ms = Some(gateway.get_unix_ms() - age_ms);
+    gateway.submit_command(Submission { issued_at_ms, is_new_id: true, ..gateway.create_submission(id, action) });
+    gateway.journal[id].rejection_cause
+}
+
+#[test]
+fn p3_console_fuel_cut_supersedes_only_the_console_s_earlier_commands_for_other_actuators() {
+    let mut first = TestGateway::with_complete_journal();
+    assert_eq!(submit_dated(&mut first, "program-cut", CutFuelValve, 0), None);
+    assert_eq!(submit_dated(&mut first, "console-accepted", ReleaseCargo, 3000), None);
+    assert_eq!(submit_dated(&mut first, "console-cut", CutFuelValve, 2000), None);
+    assert_eq!(first.journal["console-accepted"].rejection_cause, None);
+    let journal = JournalSummary { ranked_setpoints: vec![first.journal["console-cut"].clone()], ..Default::default() };
+    for mut gateway in [first, TestGateway::new(complete_journal(journal))] {
+        for (id, action, age_ms, is_superseded) in [
+            ("console-earlier-cut", CutFuelValve, 3000, false),
+            ("console-restart", CommandAction::RestartEngine, 2001, true),
+            ("console-climb", SetAltitude, 2001, true),
+            ("console-later", ReleaseCargo, 1999, false),
+            ("program-release", ReleaseCargo, 2001, false),
+        ] {
+            let expected = is_superseded.then_some(RejectionCause::Superseded);
+            assert_eq!(submit_dated(&mut gateway, id, action, age_ms), expected, "{id}");
+        }
+    }
+}
+
+#[test]
+fn p3_console_command_from_before_the_loss_of_the_journal_waits_for_the_fuel_cut_that_supersedes_it() {
+    let mut earlier = TestGateway::with_complete_journal();
+    submit_dated(&mut earlier, "console-cut", CutFuelValve, 500);
+    let cut = earlier.get_signed("console-cut").unwrap();
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.marks.insert(Process::FUEL, Some(cut.compute_mark()));
+    submit_dated(&mut gateway, "console-restart", CommandAction::RestartEngine, 2000);
+    gateway.wait_until(|gateway| gateway.uplink.find_gap(Process::ENGINE).is_none()).unwrap();
+    let entry = ChainEntry::Signed(create_entry(cut, Some(create_execution(FRAME))));
+    gateway.logs = Process::CONTROLLERS.map(|controller| (controller, vec![entry.clone()])).into();
+    gateway.run_frames(100);
+    let outcome = (gateway.get_signed("console-restart"), gateway.journal["console-restart"].rejection_cause);
+    assert_eq!(outcome, (None, Some(RejectionCause::Superseded)));
+}
