@@ -398,7 +398,7 @@ fn fetched_setpoint_keeps_its_operator_and_times_and_supersedes_an_older_one() {
     for (id, change_disk) in [("after-loss", remove_directory as fn(&Path)), ("after-restart", |_| {})] {
         fleet.replace_gateway(change_disk);
         let earlier = wait_until_final(&fleet, &create_heading(id, later_ms - 1));
-        assert_eq!(earlier.reason.as_deref(), Some("a setpoint that was issued later has replaced it"));
+        assert_eq!(earlier.reason.as_deref(), Some("a fuel cut or a setpoint that was issued later has replaced it"));
     }
     let fetched = fleet.client.get_command(&accepted.id, TIMEOUT).unwrap();
     assert_eq!((fetched.state, fetched.operator, fetched.ttl_ms), (accepted.state, accepted.operator, Some(120_000)));

@@ -169,6 +169,10 @@ impl Observer {
         SensorFaults { invalid, frozen, disagreeing, absent: create_mask(self.absent_counts, ABSENT_SENSOR_RECORDS) }
     }
 
+    pub fn get_silent_peers(&self) -> ProcessSet {
+        self.subjects[Silent as usize]
+    }
+
     pub fn set_own_condition(&mut self, condition: Condition, is_active: bool) {
         if let Some(frame) = self.frame {
             self.set_condition(condition, self.process, is_active, frame);

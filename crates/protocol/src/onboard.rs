@@ -122,6 +122,7 @@ impl OnboardNode {
             is_record_failing: self.is_record_failing,
             synchronized: context.get_clock().is_synchronized() && machine.is_ready(),
             is_stopping,
+            silent_peers: self.observer.get_silent_peers(),
             report,
             observations: self.observer.take_page(),
         };

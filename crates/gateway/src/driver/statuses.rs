@@ -86,7 +86,7 @@ fn inherit_status(current: &mut AircraftStatus, previous: &AircraftStatus) {
             (process.age_ns, process.pid) = (earlier.age_ns, earlier.pid);
         }
     }
-    current.missed_frame_count = current.missed_frame_count.or(previous.missed_frame_count);
+    current.missed_frame_count = current.missed_frame_count.max(previous.missed_frame_count);
 }
 
 #[cfg(test)]
@@ -127,5 +127,8 @@ mod tests {
         let expected = (AircraftMode::Unreachable, Some(7), Some(HANDOVER_NS + 1));
         assert_eq!((shown.mode, shown.missed_frame_count, shown.processes[0].age_ns), expected);
         assert!(table.observe_status(create_timed(&flying, 1)).is_none());
+        let outdated = AircraftStatus { missed_frame_count: Some(3), ..flying };
+        let shown = &table.observe_own_status(create_timed(&outdated, HANDOVER_NS)).unwrap().status;
+        assert_eq!(shown.missed_frame_count, Some(7));
     }
 }

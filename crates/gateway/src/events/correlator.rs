@@ -13,6 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::EventKind;
 use super::causes::{describe_condition, describe_restart, explain_missed_frames, format_process};
 
+/// How many earlier boots, and how many ended silences, are kept for the reports that arrive late.
+const MAX_PAST_OCCURRENCES: usize = 32;
+/// Two observers' first frames of one silence differ by at most this.
+const SILENCE_START_TOLERANCE_FRAMES: u64 = 5;
+
 pub struct Finding {
     pub frame: Frame,
     pub kind: EventKind,
@@ -55,6 +60,35 @@ pub struct Correlator {
     /// By lane: the frame of its latest boot.
     #[serde(default)]
     lane_boot_frames: [Frame; 3],
+    /// The boots that have left `boots`, oldest first.
+    #[serde(default)]
+    earlier_boots: Vec<(Process, BootId)>,
+    #[serde(default)]
+    ended_silences: Vec<EndedSilence>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct EndedSilence {
+    subject: Process,
+    first: Frame,
+    end: Frame,
+    /// Whether it was confirmed when it ended.
+    is_end_proven: bool,
+    /// Its only observer so far; `None` once it has an event.
+    observer: Option<Process>,
+}
+
+impl EndedSilence {
+    fn contains_start(&self, frame: Frame) -> bool {
+        // A single observer may lie, and must not cover the starts of other silences.
+        let end = if self.is_end_proven { self.end } else { self.end.min(self.first + SILENCE_START_TOLERANCE_FRAMES) };
+        (self.first - SILENCE_START_TOLERANCE_FRAMES..end).contains(&frame)
+    }
+}
+
+fn push_bounded<T>(occurrences: &mut Vec<T>, occurrence: T) {
+    occurrences.push(occurrence);
+    occurrences.drain(..occurrences.len().saturating_sub(MAX_PAST_OCCURRENCES));
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -119,6 +153,10 @@ impl Correlator {
         match change {
             ObservedChange::Entered(Condition::SafeState) if frame < self.safe_state_end => {}
             ObservedChange::Entered(condition) => {
+                if condition == Condition::Silent && self.merge_late_silence(topology, observer, observation, findings)
+                {
+                    return;
+                }
                 let key = create_key(condition);
                 let replaced = self.reports.extract_if(.., |report| (report.key, report.observer) == (key, observer));
                 // The gateway repeats its reports after each interruption of its own.
@@ -129,8 +167,8 @@ impl Correlator {
                 has_moved = self.withdraw_safe_state(create_key(Condition::SafeState), observer, frame);
             }
             ObservedChange::Left(condition) => {
-                let key = create_key(condition);
-                self.reports.retain(|report| report.key != key || report.observer != observer && !report.is_orphaned);
+                let is_ended = |report: &Report| report.observer == observer || report.is_orphaned;
+                self.end_reports(create_key(condition), frame, is_ended);
                 if condition == Condition::Silent && observer != Process::GATEWAY && subject.get_lane().is_none() {
                     self.resumed_frames[subject.get_index()] = frame;
                 }
@@ -140,7 +178,7 @@ impl Correlator {
                     let silence = create_key(Condition::Silent);
                     let silent_frame = self.iter_reports(silence).map(|report| report.frame).max();
                     add_finding(EventKind::Restarted, describe_restart(&name, silent_frame, frame));
-                    self.reports.retain(|report| report.key != silence);
+                    self.end_reports(silence, frame, |_| true);
                     self.orphan_reports(subject);
                     self.resumed_frames[subject.get_index()] = frame;
                 }
@@ -166,6 +204,51 @@ impl Correlator {
             }
         }
         self.update_confirmed(topology, frame, has_moved, findings);
+    }
+
+    /// Removes the reports of `key` for which `is_ended` holds, and remembers a silence among them.
+    fn end_reports(&mut self, key: Key, end: Frame, is_ended: impl Fn(&Report) -> bool) {
+        let ended = self.reports.extract_if(.., |report| report.key == key && is_ended(report));
+        let latest = ended.max_by_key(|report| report.frame);
+        let Some(report) = latest.filter(|_| key.condition == Condition::Silent) else { return };
+        let observer = (!self.confirmed.contains(&key)).then_some(report.observer);
+        // A liar's early frame must not hide the silences before this one.
+        let others = self.iter_reports(key).filter(|_| report.observer != Process::GATEWAY);
+        let first = others.map(|other| other.frame).min().map_or(report.frame, |other| other.max(report.frame));
+        let is_known = |known: &EndedSilence| {
+            known.subject == key.subject && known.observer.is_none() && known.contains_start(first)
+        };
+        if observer.is_none() || !self.ended_silences.iter().any(is_known) {
+            push_bounded(
+                &mut self.ended_silences,
+                EndedSilence { subject: key.subject, first, end, is_end_proven: observer.is_none(), observer },
+            );
+        }
+    }
+
+    /// Returns whether a computer's `observation` starts a silence whose end another observer has already reported. If that
+    /// one was alone, the silence now gets its events.
+    fn merge_late_silence(
+        &mut self,
+        topology: Topology,
+        observer: Process,
+        Observation { frame, subject, .. }: Observation,
+        findings: &mut Vec<Finding>,
+    ) -> bool {
+        let is_same = |silence: &&mut EndedSilence| {
+            silence.subject == subject && silence.observer != Some(observer) && silence.contains_start(frame)
+        };
+        let Some(silence) = self.ended_silences.iter_mut().find(is_same).filter(|_| observer.is_computer()) else {
+            return false;
+        };
+        if let Some(first_observer) = silence.observer.take() {
+            let observers = [first_observer, observer].into_iter().collect();
+            for (frame, is_start) in [(frame.max(silence.first), true), (silence.end, false)] {
+                let (kind, cause) = describe_condition(topology, Condition::Silent, subject, observers, is_start);
+                findings.push(Finding { frame, kind, process: subject, cause });
+            }
+        }
+        true
     }
 
     /// Returns the frame of `observation`. A restarted lane dates a safe state by the surface's checkpoint, which may be
@@ -229,7 +312,7 @@ impl Correlator {
     /// Returns the kind of the boot's event, once.
     fn confirm_boot(&mut self, subject: Process, observer: Process, boot: BootId) -> Option<EventKind> {
         let known = &mut self.boots[subject.get_index()];
-        if known.contains(&Some(boot)) {
+        if known.contains(&Some(boot)) || self.earlier_boots.contains(&(subject, boot)) {
             return None;
         }
         self.unconfirmed_boots.retain(|entry| (entry.0, entry.1) != (subject, observer));
@@ -238,6 +321,9 @@ impl Correlator {
         if witness_count == 0 && observer != subject {
             self.unconfirmed_boots.push((subject, observer, boot));
             return None;
+        }
+        if let Some(earlier) = known[1] {
+            push_bounded(&mut self.earlier_boots, (subject, earlier));
         }
         *known = [Some(boot), known[0]];
         Some(if witness_count > 0 || known[1].is_some() { EventKind::Restarted } else { EventKind::Started })

@@ -388,3 +388,53 @@ fn silence_on_an_intermittent_link_gets_its_alert_and_events_and_a_dropout_gets_
     let summaries: Vec<_> = events.iter().map(|event| (event.kind, event.process)).collect();
     assert_eq!(summaries, [(EventKind::Silent, Process::CARGO), (Recovered, Process::CARGO)]);
 }
+
+#[test]
+fn late_observers_repeat_no_restart() {
+    let mut fixture = Fixture::new(Topology::THREE_LANES);
+    let entries = [1, 2, 3].map(|boot| (100 * boot, Process::SENSORS[1], Booted(BootId([boot as u8; 8]))));
+    for (observers, expected_count) in [(&CHANNELS[..], 3), (&CONTROLLERS[..], 0)] {
+        observers.iter().for_each(|&observer| _ = fixture.send_page(observer, &entries));
+        assert_eq!(fixture.collect_kinds(), vec![Restarted; expected_count]);
+    }
+}
+
+#[test]
+fn silence_is_stored_once_however_late_its_observers_report() {
+    let (sensor, observers) = (Process::SENSORS[0], Process::COMPUTERS);
+    let changes = [(100, Entered(Silent)), (115, Left(Silent)), (117, Entered(Silent)), (130, Left(Silent))];
+    for group_size in 1..=observers.len() {
+        let (mut fixture, mut kinds) = (Fixture::new(Topology::THREE_LANES), Vec::new());
+        for group in observers.chunks(group_size) {
+            for &observer in group {
+                fixture.send_page(observer, &changes.map(|(frame, change)| (frame, sensor, change)));
+            }
+            kinds.extend(fixture.collect_kinds());
+            fixture.collector = Collector::new(0, Topology::THREE_LANES, fixture.stored_state.clone());
+        }
+        assert_eq!(kinds, [EventKind::Silent, Recovered].repeat(2), "group_size {group_size}");
+    }
+}
+
+#[test]
+fn liar_s_long_silence_hides_no_late_report() {
+    let (mut fixture, subject) = (Fixture::new(Topology::THREE_LANES), CHANNELS[1]);
+    fixture.send_page(CHANNELS[0], &[(0, subject, Entered(Silent)), (900, subject, Left(Silent))]);
+    assert_eq!(fixture.collect_kinds(), []);
+    let changes = [(100, Entered(Silent)), (115, Left(Silent)), (200, Entered(Silent))];
+    for controller in CONTROLLERS {
+        fixture.send_page(controller, &changes.map(|(frame, change)| (frame, subject, change)));
+    }
+    assert_eq!(fixture.collect_kinds(), [EventKind::Silent, Recovered, EventKind::Silent]);
+}
+
+/// Bug 447.
+#[test]
+#[should_panic = "false safe state"]
+fn lane_that_only_the_gateway_hears_proves_no_safe_state() {
+    let mut fixture = Fixture::new(Topology::THREE_LANES);
+    fixture.status = create_silent_status(&[LANES[0]]);
+    fixture.run_frames(200);
+    fixture.send_page(LANES[2], &[(1105, LANES[2], Entered(SafeState))]);
+    assert_eq!(fixture.collect_safe_states(), [], "false safe state");
+}

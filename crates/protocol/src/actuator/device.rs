@@ -14,6 +14,8 @@ use crate::node::{Action, Actuation};
 /// A request is repeated after as long as it has been outstanding, within these bounds.
 const MIN_RETRY_NS: i64 = 5 * MILLISECOND_NS;
 const MAX_RETRY_NS: i64 = 80 * MILLISECOND_NS;
+/// This many requests take about 2.8 s. They are counted and not timed, so the actuator's own pause accuses no device.
+const SILENCE_REQUEST_COUNT: u8 = 40;
 /// Counted from a reply, since each query replaces the fencing token that a closure needs.
 const REGISTRATION_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
 
@@ -24,6 +26,7 @@ pub struct DeviceClient {
     /// Until then, no request is repeated: neither an outstanding one, nor an actuation that the device declined.
     retry_ns: Option<i64>,
     request_count: u64,
+    unanswered_count: u8,
     last_reply_ns: i64,
     actuated_through: Sequence,
     /// The sequence number and the fencing token of the latest reply.
@@ -40,13 +43,17 @@ impl DeviceClient {
         !self.has_replied() || now_ns >= self.last_reply_ns + REGISTRATION_INTERVAL_NS
     }
 
+    pub fn is_silent(&self) -> bool {
+        self.unanswered_count >= SILENCE_REQUEST_COUNT
+    }
+
     pub fn has_replied(&self) -> bool {
         self.last_reply.is_some()
     }
 
     /// Returns the sequence number and the boot for which the outstanding request asked, if `reply` completes it.
     pub fn handle_reply(&mut self, reply: DiscreteReply, context: &mut Context) -> Option<(Sequence, BootId)> {
-        self.last_token = reply.fencing_token;
+        (self.last_token, self.unanswered_count) = (reply.fencing_token, 0);
         if let Some((_, nonce)) = self.mark_request.filter(|(id, _)| *id == reply.id) {
             let message = Message::MarkReply { nonce, mark: reply.mark, is_unproven: reply.is_mark_unproven };
             context.send_message([Process::GATEWAY], &message);
@@ -144,6 +151,7 @@ impl DeviceClient {
         let now_ns = context.get_now_ns();
         let retry_ns = now_ns + (now_ns - first_sent_ns).clamp(MIN_RETRY_NS, MAX_RETRY_NS);
         context.wake_at(retry_ns);
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
         context.outbox.actions.push(Action::Actuate(Actuation::Discrete(request.clone())));
         (self.outstanding, self.retry_ns) = (Some((request, first_sent_ns)), Some(retry_ns));
     }

@@ -238,6 +238,6 @@ impl Machine for DiscreteActuator {
     }
 
     fn create_report(&self, _frame: Frame) -> RoleReport {
-        RoleReport::DiscreteActuator
+        RoleReport::DiscreteActuator { is_device_silent: self.device.is_silent() }
     }
 }

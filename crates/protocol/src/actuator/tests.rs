@@ -123,3 +123,17 @@ fn execution_closes_every_earlier_command_and_replaces_the_closure_for_an_earlie
     assert_eq!(inquire(create_command(4, ReleaseCargo), ExecutionStatus::NotExecuted), [(4, Outcome::Closed)]);
     assert_eq!(inquire(create_command(6, ReleaseCargo), ExecutionStatus::NotExecuted), []);
 }
+
+#[test]
+fn device_is_silent_after_about_3_s_of_requests_until_it_replies() {
+    let (mut actuator, mut process) = (DiscreteActuator::default(), TestProcess::new(Process::CARGO));
+    let silent_report = crate::message::RoleReport::DiscreteActuator { is_device_silent: true };
+    let frame_count = (0..200).find(|&offset| {
+        process.set_frame(FRAME + offset);
+        actuator.poll(&mut process.create_context());
+        actuator.create_report(FRAME + offset) == silent_report
+    });
+    assert!(matches!(frame_count, Some(130..=150)), "frame_count {frame_count:?}");
+    run_device(&mut actuator, &mut process, ExecutionStatus::NotExecuted);
+    assert_ne!(actuator.create_report(FRAME + 200), silent_report);
+}

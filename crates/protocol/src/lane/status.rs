@@ -162,13 +162,10 @@ impl Lane {
         let safe_state = is_safe || summary.is_none() || is_surface_silent;
         let last_output = summary.filter(|summary| !summary.is_migrated());
         let (outputs, missed_count) = report.zip(last_output).map_or_else(Default::default, |(report, last)| {
-            // A frame that had a record may have moved a silent surface, and a count that included it could go back.
+            // Only the surface knows which frames it took: the other lanes may move it without this one.
             let confirmed_count =
                 if report.is_safe() { frame.min(report.clock_frame).count_since(last.frame + 1) } else { 0 };
-            let last_recorded = last.frame.max(self.agreement.get_lock().get_frame());
-            let open_count =
-                confirmed_count.max(if self.announced.is_safe { frame.count_since(last_recorded + 1) } else { 0 });
-            (RecentFrames { latest: last.frame, mask: report.recent_outputs }, report.missed_count + open_count)
+            (RecentFrames { latest: last.frame, mask: report.recent_outputs }, report.missed_count + confirmed_count)
         });
         // The report may be some frames old, and this lane's applications stand in for the outputs since.
         let unreported_count = if safe_state { 0 } else { frame.count_since(outputs.latest).min(64) as u32 };

@@ -2,7 +2,7 @@
 
 use gerrow_law::Values;
 use gerrow_law::surface::Summary;
-use gerrow_record::{Epoch, Frame, Process, Role, Sequence};
+use gerrow_record::{Epoch, Frame, Process, ProcessSet, Role, Sequence};
 use serde::{Deserialize, Serialize};
 
 use super::frame::FrameRecord;
@@ -31,6 +31,8 @@ pub struct Heartbeat {
     pub synchronized: bool,
     /// Set in the last heartbeat of a process that stops in order.
     pub is_stopping: bool,
+    /// The peers that a computer currently observes as silent.
+    pub silent_peers: ProcessSet,
     pub report: RoleReport,
     pub observations: ObservationPage,
 }
@@ -48,7 +50,7 @@ pub enum RoleReport {
     /// What one lane knows about the surface.
     Surfaces(Box<LaneReport>),
     /// Its device is read by a request for the mark.
-    DiscreteActuator,
+    DiscreteActuator { is_device_silent: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,6 +87,11 @@ impl LaneReport {
     /// Returns whether the surface has fenced this boot of the lane, and the lane has reached its first frame.
     pub fn has_started(&self) -> bool {
         self.first_epoch.is_some()
+    }
+
+    /// Returns false if the lane may only have read a report that the surface sent to an earlier boot, however long ago.
+    pub fn knows_surface_state(&self) -> bool {
+        self.has_started() || self.safe_state
     }
 
     pub fn has_flown(&self) -> bool {

@@ -82,7 +82,10 @@ impl Uplink {
     fn find_retry_gap(&self, open: &OpenCommand) -> Option<Gap> {
         let origin = open.record.get_origin().filter(|origin| matches!(origin.issuer, Issuer::Operator(_)))?;
         let is_in_doubt = open.record.signed.is_none() && origin.issued_at_ms < Some(self.first_new_issue_ms);
-        self.find_gap(open.get_actuator()).filter(|_| is_in_doubt)
+        // P3: a fuel cut may have superseded a command of the console.
+        let fuel = open.record.get_console_time_ms().and(Some(Process::FUEL));
+        let fuel_gap = fuel.and_then(|fuel| self.find_gap(fuel)).filter(|gap| self.may_be_filled(gap));
+        fuel_gap.or(self.find_gap(open.get_actuator())).filter(|_| is_in_doubt)
     }
 
     /// Returns whether a controller may yet show that the ID of the unsigned command `open` has an outcome.

@@ -15,6 +15,12 @@ const CHALLENGE_BACKOFF: u8 = 10;
 const LINK_TIMEOUT_NS: i64 = 500 * MILLISECOND_NS;
 /// A restarted gateway must not show an aircraft that has been lost as starting. It waits twice this for the first lane.
 const FIRST_CONTACT_TIMEOUT_NS: i64 = 5000 * MILLISECOND_NS;
+/// The computers have heard a process that resumes or restarts at most this long after the gateway has.
+const RESUMPTION_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
+
+fn get_silence_timeout_ns(process: Process) -> i64 {
+    get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 7 / 2
+}
 
 #[derive(Clone, Debug, Hash)]
 struct Heard {
@@ -34,6 +40,8 @@ struct Peer {
     /// The challenges since its last heartbeat.
     unanswered_count: u8,
     mismatch: Option<&'static str>,
+    /// The arrival of the first heartbeat after its latest pause or restart.
+    resumed_ns: Option<i64>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -43,6 +51,8 @@ pub struct Monitor {
     last_nonce: u64,
     /// When the gateway learned of the current safe state.
     safe_state_since_ns: Option<i64>,
+    /// When a lane that has started last reported that the surface flies.
+    last_flying_ns: Option<i64>,
     missed_frame_count: Option<u64>,
 }
 
@@ -50,7 +60,7 @@ impl Monitor {
     pub fn new(topology: Topology, boot: BootId) -> Self {
         let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
         let peers = std::array::from_fn(|_| Peer { challenge_nonce: Some(last_nonce), ..Peer::default() });
-        Self { topology, peers, last_nonce, safe_state_since_ns: None, missed_frame_count: None }
+        Self { topology, peers, last_nonce, safe_state_since_ns: None, last_flying_ns: None, missed_frame_count: None }
     }
 
     pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
@@ -73,6 +83,15 @@ impl Monitor {
                 && !report.has_started()
             {
                 (report.is_surface_silent, report.safe_state) = (true, true);
+            }
+            if matches!(&heartbeat.report, RoleReport::Surfaces(report) if report.has_started() && !report.safe_state) {
+                self.last_flying_ns = Some(now_ns);
+            }
+            if peer.heard.as_ref().is_some_and(|previous| {
+                previous.heartbeat.boot != heartbeat.boot
+                    || now_ns - previous.received_ns >= get_silence_timeout_ns(process)
+            }) {
+                peer.resumed_ns = Some(now_ns);
             }
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, sent_ns });
             peer.mismatch = None;
@@ -100,7 +119,7 @@ impl Monitor {
 
     /// Returns the latest heartbeat of `process`, unless three in a row are missing.
     fn get_recent(&self, process: Process, now_ns: i64) -> Option<&Heard> {
-        let timeout_ns = get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 7 / 2;
+        let timeout_ns = get_silence_timeout_ns(process);
         self.peers[process.get_index()].heard.as_ref().filter(|heard| now_ns - heard.received_ns < timeout_ns)
     }
 
@@ -188,14 +207,32 @@ impl Monitor {
         let reports = self.topology.get_lanes().iter().filter_map(|&lane| self.get_lane_report(lane, now_ns));
         let get_rank = |&(report, received_ns): &(&LaneReport, i64)| {
             let is_flying = !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS;
-            (report.has_flown(), is_flying, report.summary.map(|summary| summary.get_rank()), received_ns)
+            (
+                report.has_flown(),
+                report.knows_surface_state(),
+                is_flying,
+                report.summary.map(|summary| summary.get_rank()),
+                received_ns,
+            )
         };
         reports.max_by_key(get_rank).map(|(report, _)| report)
+    }
+
+    /// Returns whether most of the other running computers, and at least two, don't hear `process`.
+    fn is_isolated(&self, process: Process, now_ns: i64) -> bool {
+        let others = Process::COMPUTERS.into_iter().filter(|&computer| computer != process);
+        let running = others.filter_map(|computer| self.get_recent(computer, now_ns));
+        let current_ns = self.peers[process.get_index()].resumed_ns.map(|resumed_ns| resumed_ns + RESUMPTION_DELAY_NS);
+        let reports_silence =
+            |heard: &&Heard| heard.heartbeat.silent_peers.has_any(process) && Some(heard.received_ns) > current_ns;
+        running.clone().filter(reports_silence).count() > (running.count() / 2).max(1)
     }
 
     fn is_faulty(&self, process: Process, now_ns: i64) -> bool {
         let surfaces = self.select_lane_report(now_ns);
         match process.get_role() {
+            // The channels observe even a short pause of a sensor as a silence.
+            role if !matches!(role, Role::Sensor(_)) && self.is_isolated(process, now_ns) => true,
             Role::Channel(index) => {
                 let active =
                     Process::CONTROLLERS[usize::from(surfaces.is_some_and(|report| report.active_controller != 0))];
@@ -207,7 +244,7 @@ impl Monitor {
                 (faults.invalid | faults.frozen | faults.disagreeing | faults.absent) >> index & 1 != 0
             }
             Role::Surfaces => self.get_lane_report(process, now_ns).is_some_and(|(report, _)| report.is_surface_silent),
-            _ => false,
+            _ => self.get_report(process, now_ns) == Some(&RoleReport::DiscreteActuator { is_device_silent: true }),
         }
     }
 }
@@ -274,7 +311,14 @@ impl Uplink {
             gaps.iter().all(|gap| !gap.is_progressing || matches!(gap.cause, GapCause::RecordMissing { .. }));
         let is_overdue = uptime_ns >= 2 * FIRST_CONTACT_TIMEOUT_NS
             || uptime_ns > FIRST_CONTACT_TIMEOUT_NS && !onboard.clone().any(is_heard);
+        let was_flying = monitor
+            .last_flying_ns
+            .is_some_and(|flying_ns| now_ns - flying_ns < get_silence_timeout_ns(Process::SURFACES));
         let mode = match surfaces {
+            Some(report) if !report.knows_surface_state() && !was_flying => match monitor.last_flying_ns {
+                None if !is_overdue => AircraftMode::Connecting,
+                _ => AircraftMode::Unreachable,
+            },
             None if is_overdue || Process::LANES.into_iter().any(is_heard) => AircraftMode::Unreachable,
             Some(report) if report.has_flown() && report.safe_state => AircraftMode::SafeState,
             Some(report) if report.has_flown() && is_caught_up => AircraftMode::Flying,

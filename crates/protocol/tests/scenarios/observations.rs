@@ -6,6 +6,7 @@ use std::rc::Rc;
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::message::ObservedChange::{Booted, Entered, Left, MissedFrames, Omitted};
 use gerrow_protocol::message::{Condition, Message, ObservedChange};
+use gerrow_protocol::uplink::Health;
 use gerrow_record::{Process, Topology};
 
 use crate::harness::*;
@@ -132,5 +133,26 @@ fn controllers_report_each_silence_of_an_actuator_that_the_gateway_would() {
         let changes = reports.iter().filter(|report| (report.0, report.1) == (controller, Process::FUEL));
         let expected = [Entered(Condition::Silent), Left(Condition::Silent)].repeat(2);
         assert_eq!(Vec::from_iter(changes.map(|report| report.2)), expected, "{controller}");
+    }
+}
+
+fn list_faulty_processes(aircraft: &mut Aircraft) -> Vec<Process> {
+    let processes = aircraft.get_status().processes.into_iter();
+    processes.filter(|status| status.health == Health::Faulty).map(|status| status.process).collect()
+}
+
+#[test]
+fn processes_that_reach_only_the_gateway_and_each_other_are_faulty() {
+    for isolated in [[Process::CONTROLLERS[1], Process::LANES[1]], [CHANNEL_C, Process::FUEL]] {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.drop_packets(move |packet| {
+            isolated.contains(&packet.sender) != isolated.contains(&packet.receiver)
+                && !packet.involves_process(Process::GATEWAY)
+        });
+        aircraft.run_frames(1350);
+        assert_eq!(list_faulty_processes(&mut aircraft), isolated);
+        aircraft.clear_filters();
+        aircraft.run_frames(500);
+        assert_eq!(list_faulty_processes(&mut aircraft), []);
     }
 }

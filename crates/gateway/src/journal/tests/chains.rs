@@ -160,7 +160,8 @@ fn summary_has_the_console_s_recent_fuel_cuts() {
         ("program", CommandAction::CutFuelValve),
     ];
     for ((id, action), sequence) in rows.into_iter().zip(1..) {
-        let write = create_transition(0, &create_spec(id, action), CommandState::Executed, sequence);
+        let mut write = create_transition(0, &create_spec(id, action), CommandState::Executed, sequence);
+        write.time_unix_us = crate::journal::read_unix_time_us();
         writer.commit_writes(&[write]).unwrap();
     }
     let ranked = reader.begin_read().unwrap().read_summary(0).unwrap().ranked_setpoints;

@@ -76,9 +76,9 @@ fn safe_state_is_shown_on_the_surface_s_word_or_after_5_observed_misses_and_not_
     let safe = SurfaceReport { epoch: Epoch(EPOCH.0 + 1), ..create_moved_report(FRAME) };
     let moved = || create_moved_report(FRAME);
     for (report, ages, expected) in [
-        (safe, &[6][..], (true, 5)),
+        (safe, &[6][..], (true, 0)),
         (moved(), &[1, 2, 3, 4, 5], (false, 0)),
-        (moved(), &[1, 2, 3, 4, 5, 6], (true, 5)),
+        (moved(), &[1, 2, 3, 4, 5, 6], (true, 0)),
         (moved(), &[50], (false, 0)),
     ] {
         let (mut lane, mut process) = start_lane();

@@ -54,10 +54,10 @@ fn frames_with_a_record_count_as_missed_only_on_the_surface_s_word() {
         lane.poll(&mut process.create_context());
     }
     let silent = lane.describe_surface(FRAME + 100);
-    assert_eq!((silent.safe_state, silent.missed_count), (true, 49));
+    assert_eq!((silent.safe_state, silent.missed_count), (true, 0));
     let safe = SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 90, ..report };
     deliver_report(&mut lane, &mut process, &safe);
-    assert_eq!(lane.describe_surface(FRAME + 100).missed_count, 99);
+    assert_eq!(lane.describe_surface(FRAME + 100).missed_count, 89);
 }
 
 #[test]

@@ -60,7 +60,10 @@ fn create_heartbeat(process: Process) -> Heartbeat {
         is_record_failing: false,
         synchronized: true,
         is_stopping: false,
-        report: process.get_lane().map_or(RoleReport::DiscreteActuator, |_| RoleReport::Surfaces(Box::new(surfaces))),
+        silent_peers: Default::default(),
+        report: process.get_lane().map_or(RoleReport::DiscreteActuator { is_device_silent: false }, |_| {
+            RoleReport::Surfaces(Box::new(surfaces))
+        }),
         observations: Default::default(),
     }
 }
@@ -195,7 +198,9 @@ impl TestGateway {
             self.heartbeats.values_mut().for_each(|heartbeat| heartbeat.counter += 1);
             for (process, mut heartbeat) in self.heartbeats.clone() {
                 // Unless the test sets its report, a controller holds every record.
-                if Process::CONTROLLERS.contains(&process) && heartbeat.report == RoleReport::DiscreteActuator {
+                if Process::CONTROLLERS.contains(&process)
+                    && matches!(heartbeat.report, RoleReport::DiscreteActuator { .. })
+                {
                     let head_sequences = self.uplink.chains.each_ref().map(Chain::get_head_sequence);
                     heartbeat.report =
                         RoleReport::Controller { excluded_channels: 0, head_sequences, lacks_parents: false };

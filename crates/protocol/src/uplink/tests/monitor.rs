@@ -178,3 +178,18 @@ fn p5_lane_that_has_not_started_is_no_evidence_of_flight() {
         assert_eq!(get_status(&gateway).mode, expected);
     }
 }
+
+#[test]
+fn process_is_faulty_only_if_most_computers_miss_it_while_it_runs() {
+    let (mut gateway, fuel) = (TestGateway::with_complete_journal(), Process::FUEL);
+    let get_health = |gateway: &TestGateway| get_status(gateway).processes[fuel.get_index()].health;
+    for (channel, expected) in Process::CHANNELS.into_iter().zip([Health::Healthy, Health::Healthy, Health::Faulty]) {
+        gateway.get_heartbeat(channel).silent_peers = fuel.into();
+        gateway.run_frames(1);
+        assert_eq!(get_health(&gateway), expected, "{channel}");
+    }
+    let heartbeat = gateway.heartbeats.remove(&fuel).unwrap();
+    gateway.run_frames(150);
+    gateway.heartbeats.insert(fuel, heartbeat);
+    assert_eq!(gateway.wait_until(|gateway| get_health(gateway) == Health::Faulty), Some(52));
+}
