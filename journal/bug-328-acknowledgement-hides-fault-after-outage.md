@@ -7,7 +7,10 @@
 **Cause.** Only the leader observes the actuator's heartbeats, and the computers report its silence only after 25 s. So nothing records the end of a shorter silence, and the next leader takes the second
 for the first.
 
-**Still open.** No fix was attempted. The computers could report an actuator's silence as early as the gateway does, which changes the protocol. Or each acknowledgement could expire
-with its leader, which would repeat every acknowledged alert after each failover.
+**Fix.** A discrete actuator also sends its heartbeat to both controllers, which report its silence after 2.8 s, as the gateway does. The next leader fetches the end of the first silence and the start of the second.
 
-**Test.** The script `acknowledgement_hides_fault_after_outage`, an expected failure.
+**Rejected by reasoning.** An acknowledgement that expires with its leader would repeat every acknowledged alert after each failover.
+
+**Test.** `controllers_report_each_silence_of_an_actuator_that_the_gateway_would`. Script: `acknowledgement_hides_fault_after_outage`.
+
+**Cost.** 7.5 more datagrams a second on each aircraft's bus, which wake no receiver.

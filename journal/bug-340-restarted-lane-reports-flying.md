@@ -12,9 +12,10 @@ the gateway keeps a lane's silent surface until the lane's next boot has started
 
 **Rejected by reasoning.** Judging the old report's age at once: an unsynchronized lane has no frame number to compare, and would raise a critical alert in an ordinary restart.
 
-**What stays.** A gateway that has not heard the earlier boot report the silence can show `flying` until the lane is synchronized, and for those 30 frames and one heartbeat.
+That left `flying` for about 1 s at a gateway that had not heard the earlier boot. So the report of a lane that has not started is no evidence of flight: any other lane's comes first, and the mode stays `flying` only for 1.4 s
+after a started lane last said so. Then it is `unreachable`, or `connecting` at a new gateway.
 
-**Tests.** `p5_restarted_lane_reports_a_surface_that_never_fences_it_as_silent` and `p5_lane_reports_a_safe_surface_before_its_first_frame` failed without the fix.
+**Tests.** `p5_lane_that_has_not_started_is_no_evidence_of_flight`, `p5_restarted_lane_reports_a_surface_that_never_fences_it_as_silent` and `p5_lane_reports_a_safe_surface_before_its_first_frame` failed without the fix.
 `p5_stopped_surface_stays_silent_across_restarts_of_the_lanes` covers the gateway. The script `restarted_lane_reports_flying` had 80 of 80 statuses `flying` before,
 and none in three runs each of its three variants and its control.
 

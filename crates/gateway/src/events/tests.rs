@@ -389,14 +389,26 @@ fn silence_on_an_intermittent_link_gets_its_alert_and_events_and_a_dropout_gets_
     assert_eq!(summaries, [(EventKind::Silent, Process::CARGO), (Recovered, Process::CARGO)]);
 }
 
+fn check_late_restarts(restart_count: u8) {
+    let mut fixture = Fixture::new(Topology::THREE_LANES);
+    let entries =
+        Vec::from_iter((0..restart_count).map(|boot| (boot.into(), Process::SENSORS[1], Booted(BootId([boot; 8])))));
+    for (observers, expected_count) in [(&CHANNELS[..], restart_count.into()), (&CONTROLLERS[..], 0)] {
+        observers.iter().for_each(|&observer| _ = fixture.send_page(observer, &entries));
+        assert_eq!(fixture.collect_kinds(), vec![Restarted; expected_count], "expected_count {expected_count}");
+    }
+}
+
 #[test]
 fn late_observers_repeat_no_restart() {
-    let mut fixture = Fixture::new(Topology::THREE_LANES);
-    let entries = [1, 2, 3].map(|boot| (100 * boot, Process::SENSORS[1], Booted(BootId([boot as u8; 8]))));
-    for (observers, expected_count) in [(&CHANNELS[..], 3), (&CONTROLLERS[..], 0)] {
-        observers.iter().for_each(|&observer| _ = fixture.send_page(observer, &entries));
-        assert_eq!(fixture.collect_kinds(), vec![Restarted; expected_count]);
-    }
+    check_late_restarts(3);
+}
+
+/// Bug 443.
+#[test]
+#[should_panic = "expected_count 0"]
+fn late_observers_repeat_none_of_many_restarts() {
+    check_late_restarts(40);
 }
 
 #[test]
