@@ -159,8 +159,8 @@ fn summary_has_the_console_s_recent_fuel_cuts() {
         ("console-release", CommandAction::ReleaseCargo),
         ("program", CommandAction::CutFuelValve),
     ];
-    for ((id, action), sequence) in rows.into_iter().zip(1..) {
-        let mut write = create_transition(0, &create_spec(id, action), CommandState::Executed, sequence);
+    for (id, action) in rows {
+        let mut write = create_submission(0, &create_spec(id, action), "day");
         write.time_unix_us = crate::journal::read_unix_time_us();
         writer.commit_writes(&[write]).unwrap();
     }
