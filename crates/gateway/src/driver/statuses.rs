@@ -12,6 +12,8 @@ use crate::{AircraftLink, MILLISECOND_NS};
 
 /// A new or resumed leader has heard no process yet. For this long, that does not replace the previous status.
 const HANDOVER_NS: i64 = 1000 * MILLISECOND_NS;
+/// `unreachable` waits this much longer, since a lane's first answer takes a ground round trip of up to 1.4 s.
+const UNREACHABLE_DELAY_NS: i64 = 500 * MILLISECOND_NS;
 /// The estimate of the frame time lags by less. A record that is further ahead is from before the time went back.
 const MAX_RECORD_LEAD_NS: i64 = 500 * MILLISECOND_NS;
 
@@ -45,7 +47,8 @@ impl StatusTable {
         if let Some(previous) = &self.rows[current.index].latest {
             let previous = advance_status(previous.status.clone(), current.time_ns - previous.time_ns);
             inherit_status(&mut current.status, &previous);
-            let is_inherited = current.time_ns < self.handover_end_ns && !previous.mode.is_initial();
+            let delay_ns = if current.status.mode == AircraftMode::Unreachable { UNREACHABLE_DELAY_NS } else { 0 };
+            let is_inherited = current.time_ns < self.handover_end_ns + delay_ns && !previous.mode.is_initial();
             if is_inherited && has_changed(&previous, &current.status) {
                 return None;
             }
@@ -121,14 +124,15 @@ mod tests {
         unheard.processes.iter_mut().for_each(|process| (process.health, process.age_ns) = (Health::Silent, None));
         let create_timed = |status: &AircraftStatus, time_ns| TimedStatus { index: 0, status: status.clone(), time_ns };
         table.observe_status(create_timed(&flying, 0));
+        let end_ns = 1500 * MILLISECOND_NS;
         table.start_handover(0);
-        assert!(table.observe_own_status(create_timed(&unheard, HANDOVER_NS - 1)).is_none());
-        let shown = &table.observe_own_status(create_timed(&unheard, HANDOVER_NS)).unwrap().status;
-        let expected = (AircraftMode::Unreachable, Some(7), Some(HANDOVER_NS + 1));
+        assert!(table.observe_own_status(create_timed(&unheard, end_ns - 1)).is_none());
+        let shown = &table.observe_own_status(create_timed(&unheard, end_ns)).unwrap().status;
+        let expected = (AircraftMode::Unreachable, Some(7), Some(end_ns + 1));
         assert_eq!((shown.mode, shown.missed_frame_count, shown.processes[0].age_ns), expected);
         assert!(table.observe_status(create_timed(&flying, 1)).is_none());
         let outdated = AircraftStatus { missed_frame_count: Some(3), ..flying };
-        let shown = &table.observe_own_status(create_timed(&outdated, HANDOVER_NS)).unwrap().status;
+        let shown = &table.observe_own_status(create_timed(&outdated, end_ns)).unwrap().status;
         assert_eq!(shown.missed_frame_count, Some(7));
     }
 }
