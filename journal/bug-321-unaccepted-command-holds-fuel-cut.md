@@ -17,7 +17,7 @@ stepped back by over 5 s since the earlier command, since the gateway would take
 
 **Tests.** `p3_console_fuel_cut_supersedes_only…`, `p3_console_command_from_before_the_loss_of_the_journal…`, `summary_has_the_console_s_recent_fuel_cuts`, and in the browser
 `test_unanswered_command_holds_every_later_one_but_a_fuel_cut` and `test_p3_gateway_refuses_the_command_that_a_fuel_cut_has_overtaken`. Script: `gap_holds_console_fuel_cut`.
-The test of [bug 320](bug-320-rejected-repeat-reverses-order.md) now stops the page's clock, since its scripted gateway lacks the rule.
+The test of [bug 320](bug-320-rejected-repeat-reverses-order.md) now stops the page's clock, since its scripted gateway lacks the rule. Its script now delays only the restart's attempts, since the fuel cut has become the second request.
 
 **Cost.** If the gateway is away for over 1.5 s, commands ahead of a fuel cut can be `refused` where they used to execute. That includes another tab's that are still in the network. A new leader reads each
 aircraft's commands of the last 2 minutes.

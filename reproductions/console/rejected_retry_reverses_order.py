@@ -16,14 +16,16 @@ from deployment import require_setup
 
 from fleet import HTTP_PORT, run_main
 
-# For each POST: the delay of its headers, and the further delay of its body.
+# For each POST of the restart: the delay of its headers, and the further delay of its body.
 delays_s = [(7.5, 0), (0, 1.5 if IS_CONTROL else 2.2)]
 
 
 def copy_bytes(source: socket.socket, target: socket.socket) -> None:
     with contextlib.suppress(OSError):
         while data := source.recv(65536):
-            if data.startswith(b"POST") and delays_s:
+            if data.startswith(b"POST") and data.endswith(b"\r\n\r\n"):
+                data += source.recv(65536)
+            if data.startswith(b"POST") and b"restart-engine" in data and delays_s:
                 header_delay_s, body_delay_s = delays_s.pop(0)
                 headers, separator, data = data.partition(b"\r\n\r\n")
                 time.sleep(header_delay_s)
