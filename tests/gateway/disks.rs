@@ -347,11 +347,11 @@ fn command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome() {
         fleet.kill_supervisor();
         fleet.restart_fleet(|_| {});
         let command = wait_until_final(&fleet, &request);
-        // The command normally resumes. Bug 105 can close it instead.
-        let execution_count = u64::from(command.state == CommandState::Executed);
+        // The device's proven mark lets the command resume.
+        assert_eq!(command.state, CommandState::Executed, "{:?}: {:?}", command.id, command.reason);
         fleet.wait_until_flying();
         assert_eq!(fleet.run_uplink(0, "later", &request.action, request.value).state, CommandState::Executed);
-        assert_eq!(fleet.check_record()["commands"]["executed"], 1 + execution_count);
+        assert_eq!(fleet.check_record()["commands"]["executed"], 2);
     }
 }
 

@@ -8,7 +8,7 @@ use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, Frame, Process, Sequence};
 
 use super::latency::Backoff;
-use super::{JournalSummary, StoredChain};
+use super::{JournalSummary, StoredChain, VALIDITY_FRAMES};
 use crate::MILLISECOND_NS;
 use crate::command_record::{ChainState, ChainWrite, CommandRecord};
 use crate::message::{ChainRecord, Message, get_chain_index};
@@ -18,6 +18,8 @@ use crate::node::{Action, Outbox};
 const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
 /// A device takes a closure as proof of its mark only some time after its start.
 const PROOF_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
+/// How much of its validity a closure may have lost before its retransmission is renewed, for the current head.
+const CLOSURE_RENEWAL_FRAMES: u64 = VALIDITY_FRAMES / 6;
 /// How much longer than two round trips a device may take to answer before it counts as unresponsive.
 const RESPONSE_TIMEOUT_NS: i64 = 100 * MILLISECOND_NS;
 /// Stands among the missing records for what a blank or stale device has forgotten, until both controllers are read.
@@ -27,6 +29,8 @@ pub const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENES
 struct PendingRequest {
     nonce: u64,
     closure: Option<Mark>,
+    /// The closure that was last sent, with its last valid frame.
+    sent_closure: Option<(Mark, Frame)>,
     started_ns: i64,
     backoff: Backoff,
 }
@@ -63,6 +67,8 @@ pub struct Chain {
     request: Option<PendingRequest>,
     closed_through: Sequence,
     next_closure_ns: Option<i64>,
+    /// Whether a rejection, a merge or an unproven mark needs the next closure.
+    is_closure_required: bool,
     is_probe_due: bool,
     last_reply_ns: i64,
 }
@@ -86,7 +92,7 @@ impl Chain {
 
     /// Has the mark raised to the head, and returns the argument of [`Self::is_closed_through`] that then holds.
     pub fn request_closure(&mut self) -> Sequence {
-        self.next_closure_ns = None;
+        (self.next_closure_ns, self.is_closure_required) = (None, true);
         self.get_head_sequence()
     }
 
@@ -114,13 +120,15 @@ impl Chain {
         (self.round_trip_ns, self.last_reply_ns) = (Some(now_ns - started_ns), now_ns);
         self.closed_through = closure.map_or(self.closed_through, |closure| closure.sequence);
         self.unchecked_mark = mark.filter(|_| mark != closure);
-        if is_unproven {
+        let is_proven = !(is_unproven || mark.is_none());
+        if !is_proven {
+            self.is_closure_required = true;
             self.next_closure_ns = self.next_closure_ns.min(Some(now_ns + PROOF_INTERVAL_NS));
         }
         if !self.has_read_mark {
             self.first_mark_ns = Some(now_ns);
             self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
-            self.is_first_mark_proven = !(is_unproven || mark.is_none());
+            self.is_first_mark_proven = is_proven;
             self.state.missing.extend((!self.is_first_mark_proven).then_some(UNREAD_LOG));
         }
         true
@@ -132,10 +140,12 @@ impl Chain {
     }
 
     /// Sends the request for the mark if it is due, and returns the next deadline. No closure outlives `last_frame`.
+    /// The next boot can't resume a command that a closure has reached, so `has_open_command` leaves only required ones.
     pub fn poll_mark(
         &mut self,
         last_nonce: &mut u64,
         last_frame: Frame,
+        has_open_command: bool,
         now_ns: i64,
         send: impl FnOnce(&Message),
     ) -> Option<i64> {
@@ -145,19 +155,24 @@ impl Chain {
         let is_probe = std::mem::take(&mut self.is_probe_due) && self.has_read_mark;
         if self.request.is_none() && (is_due || is_probe) {
             *last_nonce = last_nonce.wrapping_add(1);
-            let closure = self.head.filter(|_| self.has_read_mark && is_due);
-            self.request =
-                Some(PendingRequest { nonce: *last_nonce, closure, started_ns: now_ns, backoff: Backoff::default() });
+            let may_close = self.has_read_mark && is_due;
+            let is_required = may_close && std::mem::take(&mut self.is_closure_required);
+            let closure = self.head.filter(|_| is_required || may_close && !has_open_command);
+            let (nonce, backoff) = (*last_nonce, Backoff::default());
+            self.request = Some(PendingRequest { nonce, closure, sent_closure: None, started_ns: now_ns, backoff });
             if is_due {
-                self.next_closure_ns = closure.map(|_| now_ns + CLOSURE_INTERVAL_NS);
+                self.next_closure_ns = may_close.then_some(now_ns + CLOSURE_INTERVAL_NS);
             }
         }
-        let Some(PendingRequest { nonce, closure, backoff, .. }) = &mut self.request else {
+        let Some(PendingRequest { nonce, closure, sent_closure, backoff, .. }) = &mut self.request else {
             return self.next_closure_ns;
         };
         if backoff.poll_retry(now_ns) {
-            // The device may since have executed a later record, and lost its memory.
-            send(&Message::MarkRequest { nonce: *nonce, closure: closure.and(self.head).zip(Some(last_frame)) });
+            // A later validity needs the head: the device may since have executed that record, and lost its memory.
+            let recent =
+                sent_closure.filter(|&(_, frame)| (frame..=frame + CLOSURE_RENEWAL_FRAMES).contains(&last_frame));
+            *sent_closure = recent.or(closure.and(self.head).zip(Some(last_frame)));
+            send(&Message::MarkRequest { nonce: *nonce, closure: *sent_closure });
         }
         backoff.next_send_ns
     }

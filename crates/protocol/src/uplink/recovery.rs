@@ -359,7 +359,11 @@ impl Uplink {
                 has_closure |= matches!(message, Message::MarkRequest { closure: Some(_), .. });
                 send_message(&self.codec, &[actuator], message, outbox)
             };
-            chain.poll_mark(&mut self.last_nonce, last_frame.unwrap_or_default(), now_ns, send)
+            let has_open_command = self
+                .queue
+                .iter()
+                .any(|open| open.get_actuator() == actuator && open.get_sent().is_some() && !open.is_rejected());
+            chain.poll_mark(&mut self.last_nonce, last_frame.unwrap_or_default(), has_open_command, now_ns, send)
         });
         let deadline_ns = deadlines_ns.filter(|&deadline_ns| deadline_ns > now_ns).min();
         last_frame.filter(|_| has_closure).into_iter().for_each(|last_frame| self.note_validity(last_frame));

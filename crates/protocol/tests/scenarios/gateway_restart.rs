@@ -250,6 +250,59 @@ fn p2_open_command_executes_once_after_a_restart_of_the_gateway_and_its_actuator
     }
 }
 
+/// Keeps a command for `action` open, and restarts the gateway after each of `frame_counts`.
+fn assert_open_command_resumes(aircraft: &mut Aircraft, action: CommandAction, frame_counts: &[u64]) {
+    aircraft.drop_packets(is_uplink);
+    aircraft.submit_command("command", action, action.get_value_range().map(|_| 90.0), 60_000);
+    for &frame_count in frame_counts {
+        aircraft.run_frames(frame_count);
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.clear_filters();
+        aircraft.drop_packets(is_uplink);
+    }
+    aircraft.run_frames(150);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("command", CommandState::Executed, 50);
+}
+
+#[test]
+fn p2_periodic_closure_does_not_prevent_the_resumption_of_an_open_command() {
+    for action in [CommandAction::CutFuelValve, CommandAction::SetHeading] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.run_frames(150);
+        assert_open_command_resumes(&mut aircraft, action, &[600, 150]);
+    }
+}
+
+#[test]
+fn p2_retransmitted_closure_does_not_prevent_the_resumption_of_a_later_command() {
+    for action in [CommandAction::CutFuelValve, CommandAction::SetHeading] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.run_frames(150);
+        aircraft.drop_packets(|packet| matches!(packet.message, Message::MarkReply { .. }));
+        aircraft.traffic.clear();
+        let is_closure = |packet: &Packet| {
+            packet.receiver == action.get_actuator()
+                && matches!(packet.message, Message::MarkRequest { closure: Some(_), .. })
+        };
+        aircraft.wait_until(510, |aircraft| aircraft.traffic.drain(..).any(|packet| is_closure(&packet)));
+        assert_open_command_resumes(&mut aircraft, action, &[5]);
+    }
+}
+
+#[test]
+fn p2_device_that_loses_its_memory_gets_a_closure_although_a_command_is_open() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(150);
+    aircraft.drop_packets(is_uplink);
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 60_000);
+    aircraft.world.restart_discrete_devices(Some(Default::default()));
+    aircraft.traffic.clear();
+    aircraft.run_frames(530);
+    let is_closure = |packet: &Packet| matches!(packet.message, Message::MarkRequest { closure: Some(_), .. });
+    assert!(aircraft.traffic.iter().any(|packet| packet.receiver == Process::FUEL && is_closure(packet)));
+}
+
 #[test]
 fn p2_first_command_executes_after_four_restarts_that_the_gateway_saw_and_many_that_it_missed() {
     let mut aircraft = Aircraft::new_stopped();
