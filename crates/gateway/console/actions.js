@@ -83,13 +83,14 @@ export function describeRequest({ action, value }) {
 
 /** Returns the state to show, and what it means for the operator. @param {import("./api.js").Outcome} outcome */
 export function describeOutcome({ state, reason, cancel_requested, cancelled_by, first_bound_frame, bound_frame }) {
-  const canceller = cancelled_by ?? "the gateway";
+  // `cancelled_by` is null for the gateway's own cancellation, and also for a command that was fetched from its aircraft.
+  const attribution = cancelled_by ? ` by ${cancelled_by}` : "";
   if (cancel_requested && ["refused", "lost"].includes(state)) {
-    return { label: "cancelled", note: `Cancelled by ${canceller} before it executed.` };
+    return { label: "cancelled", note: `Cancelled${attribution} before it executed.` };
   }
   const sentences = [
     [CONSEQUENCES[state], reason].filter(Boolean).join(": "),
-    cancel_requested && `The cancellation by ${canceller} ${isFinal(state) ? "came too late" : "is in progress"}`,
+    cancel_requested && `The cancellation${attribution} ${isFinal(state) ? "came too late" : "is in progress"}`,
     first_bound_frame != null &&
       bound_frame != null &&
       bound_frame !== first_bound_frame &&
