@@ -49,6 +49,15 @@ def test_cancelled_command_never_executes(fleet, page):
     assert fleet.list_executed_ids("actuator:cargo") == []
 
 
+def test_cancellation_without_an_operator_is_not_attributed_to_the_gateway(fleet, page):
+    send_heading(fleet, "fetched")
+    history = fleet.send_request("commands")
+    history["commands"][0] |= {"state": "refused", "cancel_requested": True, "cancelled_by": None}
+    page.route("**/v1/commands?*", lambda route: route.fulfill(json=history))
+    page.goto(f"{fleet.url}/#/commands")
+    expect(page.locator("tbody tr")).to_contain_text("Cancelled before it executed")
+
+
 def test_filters_ignore_spaces_and_letter_case_and_survive_a_reload(fleet, page):
     for command_id, aircraft in (("Turn-a", 0), ("Turn-b", 1), ("other", 1)):
         send_heading(fleet, command_id, aircraft)
