@@ -24,7 +24,7 @@ In the first four cases the outcome is true, it is reported by ID, and a new ID 
 | Case | The other history with the same inputs |
 |---|---|
 | The device restarts too, and can't prove its mark. | A restored backup, after which the command has executed under a boot that the journal and the device have forgotten. |
-| The gateway's periodic closure has reached the open command's record before the restart. | A forgotten boot has shown it as `refused`, which needs that same closure. |
+| A closure has reached the open command's record before the restart. A rejection on the same chain, an unproven mark or a device that has not answered for 0.3 s needs one. | A forgotten boot has shown it as `refused`, which needs that same closure. |
 | Two channels restart while a setpoint is first in the queue. | The law crashes on that setpoint. Trying it again costs a second safe state, and delays a fuel cut past its 2 s. P5 allows a refusal with one channel. |
 | A gateway's pause ends a time to live up to 1.7 s early. | The channels have bound its last version, and those reports were lost. A renewal would execute long after that binding, which P3 forbids. |
 | After a restart of the fleet, one controller stays down, and typed IDs get 503. | See below. |
@@ -40,7 +40,17 @@ adapter could not find that attempt again after a loss of the journal. `gerrow u
 
 **Expected failure.** `dead_controller_blocks_typed_ids`.
 
-## After a kill of the whole host
+## Closures that nothing needed
 
-`command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome` required that the command doesn't execute, and failed in 48 of 48 runs once it could resume. Requiring the execution failed in 2 of 108 runs
-on loaded cores: the setpoint ended with "the gateway restarted before it could execute". That is a remaining case of this bug, and its cause was not traced. The test now requires a final state that agrees with the record.
+**How it showed.** `command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome` failed in 2 of 108 and 1 of 120 runs on loaded cores: the setpoint ended with "the gateway restarted before it could execute".
+For a time the test accepted any final state.
+
+**Cause.** In the traced run, the surface's mark was proven and equal to the open command's own record, so a closure had reached it. Each retransmission of a closure named the current head, and the test's command follows the
+first closure by milliseconds. The closure every 10 s, and the one after each start, reached open commands too.
+
+**Fix.** A retransmission repeats its closure until that has lost 0.3 s of its validity. While a chain has a signed command that may execute, a closure that no rejection, merge or unproven mark needs is replaced by a read of
+the mark. The device can't tell the first from a delayed duplicate, or the second from a lost datagram, so no proof changes.
+
+**Rejected.** Closing only up to the open command's parent would prove that mark to a device which has executed the command and lost its memory.
+
+**Tests.** `p2_retransmitted_closure_does_not_prevent…`, `p2_periodic_closure_does_not_prevent…` and `p2_device_that_loses_its_memory_gets_a_closure…`. The test of the host's kill requires the execution again, and passed 400 of 400 runs on loaded cores.

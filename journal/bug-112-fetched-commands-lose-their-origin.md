@@ -15,6 +15,8 @@ most of them; it needs a new kind of entry in the wire format and the log, and a
 That argument does not cover `cancelled_by`: [a cancellation's record](bug-311-cancelled-command-resumes.md) could name its command and operator. That is a new kind of record too, and has not been tried. Commands of earlier
 releases have no origin. This entry does not cover the bug's other parts: a diverged journal's events, the upgrade to three lanes, and foreign files.
 
+**The console** took a missing `cancelled_by` for the gateway's own cancellation, and said "Cancelled by the gateway" of an operator's. It now names nobody (`test_cancellation_without_an_operator…`).
+
 **Test.** `fetched_setpoint_keeps_its_operator_and_times_and_supersedes_an_older_one`.
 
 **Cost.** See the origin.
