@@ -145,8 +145,14 @@ impl JournalView<'_> {
 }
 
 /// Returns the position in the `origin` of a fetched command, unless it contradicts the journal's order of acceptance. A
-/// command that was accepted during the gap has a position that follows only those that the journal had kept.
-fn select_fetched_position(connection: &Connection, aircraft: u32, origin: &Origin) -> Result<Option<u64>> {
+/// command that was accepted during the gap has a position that follows only those that the journal had kept. One that
+/// waited for a slot was also received out of order, but its `sequence` agrees with its position.
+fn select_fetched_position(
+    connection: &Connection,
+    aircraft: u32,
+    origin: &Origin,
+    sequence: Option<Sequence>,
+) -> Result<Option<u64>> {
     let Some(position) = origin.position else { return Ok(None) };
     for (condition, sign) in [("<= ? ORDER BY position DESC", 1), (">= ? ORDER BY position", -1)] {
         let sql = format!(
@@ -157,7 +163,9 @@ fn select_fetched_position(connection: &Connection, aircraft: u32, origin: &Orig
         };
         let other_time_ms = other.record.get_origin().map(|origin| origin.received_at_ms);
         let inversion_ms = other_time_ms.map_or(0, |time_ms| sign * (time_ms as i64 - origin.received_at_ms as i64));
-        if other.position == Some(position) || inversion_ms > MAX_ACCEPTANCE_INVERSION_MS {
+        let sequences = sequence.zip(other.record.get_sequence());
+        let is_signed_in_order = sequences.is_some_and(|(own, other)| (own > other) == (sign > 0));
+        if other.position == Some(position) || inversion_ms > MAX_ACCEPTANCE_INVERSION_MS && !is_signed_in_order {
             return Ok(None);
         }
     }
@@ -246,7 +254,9 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
         }
         (Change::Record(record), None) => {
             let origin = record.get_origin();
-            let position = origin.map_or(Ok(None), |origin| select_fetched_position(connection, aircraft, origin))?;
+            let position = origin.map_or(Ok(None), |origin| {
+                select_fetched_position(connection, aircraft, origin, record.get_sequence())
+            })?;
             let operator = origin.and_then(Origin::get_operator);
             let entry = slot.insert(create_entry((**record).clone(), position, operator.map(str::to_owned)));
             // The command is from the aircraft's logs, and its record has the time of its acceptance.

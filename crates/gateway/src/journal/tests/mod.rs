@@ -247,6 +247,31 @@ fn fetched_commands_keep_their_positions_and_their_order_in_the_history() {
     assert_eq!(commands, [5, 4, 3, 2, 1].map(|position| (create_id(position).id, Some(position))));
 }
 
+/// Position 2 was received 2 s before position 1: it has waited for a slot, or an earlier boot has accepted it.
+#[test]
+fn fetched_command_that_was_received_earlier_keeps_its_position_if_its_record_is_later() {
+    let fetch_command = |(position, received_at_ms, sequence): (u64, u64, u64)| {
+        let (spec, issuer) =
+            (create_spec(&position.to_string(), CommandAction::SetHeading), message::Issuer::Operator(None));
+        let origin =
+            message::Origin { received_at_ms, issued_at_ms: None, ttl_ms: 1, issuer, position: Some(position) };
+        let mark =
+            Some(gerrow_law::driver::Mark { sequence: Sequence(sequence), digest: gerrow_record::Digest::GENESIS });
+        let record =
+            CommandRecord { state: CommandState::Executed, mark, ..CommandRecord::from_origin(spec.clone(), origin) };
+        Write { aircraft: 0, id: spec.id, time_unix_us: 9_000_000, change: Change::Record(record.into()) }
+    };
+    for (sequence, expected_count) in [(11, 2), (9, 1)] {
+        let (first, second) = ((1, 3000, 10), (2, 1000, sequence));
+        for commands in [[first, second], [second, first]] {
+            let (_directory, mut writer, _) = create_journal();
+            let committed = writer.commit_writes(&commands.map(fetch_command)).unwrap();
+            let position_count = committed.iter().filter_map(|committed| committed.command.position).count();
+            assert_eq!(position_count, expected_count, "{commands:?}");
+        }
+    }
+}
+
 #[test]
 fn fetched_commands_without_an_origin_keep_their_order_in_the_history() {
     let (_directory, mut writer, reader) = create_journal();
