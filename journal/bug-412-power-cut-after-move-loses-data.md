@@ -7,3 +7,5 @@
 **Fix.** The commands sync before and after the renames. For any other way of copying, a host syncs its file system before it starts on the output of `move-data`.
 
 **Test.** Only a real file system shows it. Script: `power_cut_after_move_loses_data`.
+
+**Cost.** Data that is copied in another way is at risk until that first start.

@@ -1,6 +1,6 @@
 //! Reads the record of a flight from the directories of its hosts, one aircraft at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +11,7 @@ use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
 use crate::manifest::get_manifest_paths;
 use crate::segments::{Block, BlockReader};
 use crate::series::{SeriesPart, SeriesReader, open_blocks};
-use crate::{CommandId, FlightKind, Frame, Manifest, RecordError, TimedEvent};
+use crate::{CommandId, Event, FaultPhase, FlightKind, Frame, GapCause, Manifest, RecordError, TimedEvent};
 
 /// The interval of one block, to which the start of a flight is known.
 const MAX_START_DELAY_NS: i64 = 1_000_000_000;
@@ -259,6 +259,44 @@ impl Record {
         (is_late && manifest.kind == FlightKind::Up).then_some(start_ns)
     }
 
+    /// Returns a gap for each host of a smaller fleet whose share of that flight is in no directory, in time order. Another
+    /// host has its index by now, so these are numbered from `host_count` on.
+    fn list_retired_host_markers(&self, aircraft: u32, sessions: &[Session]) -> Vec<RecordedEvent> {
+        let mut flights = BTreeMap::new();
+        for session in sessions {
+            let manifest = self.get_manifest_of(session.clock);
+            let (start_ns, _) = flights.entry(manifest.host_count).or_insert((i64::MAX, manifest));
+            *start_ns = session.get_start_ns().min(*start_ns);
+        }
+        let parts = self.hosts.values().flatten();
+        let present_shares =
+            BTreeSet::from_iter(parts.map(|part| (part.manifest.host_count, part.manifest.host_index)));
+        let (mut markers, mut retired_hosts) = (Vec::new(), BTreeMap::new());
+        for (&host_count, &(start_ns, manifest)) in flights.range(..self.manifest.host_count) {
+            let end =
+                flights.range(host_count + 1..).next().map(|(_, &(end_ns, _))| (FaultPhase::End, end_ns.max(start_ns)));
+            let is_retired = |index| self.hosts.contains_key(&index) && !present_shares.contains(&(host_count, index));
+            for (process, index) in manifest.iter_recorders(aircraft).filter(|&(_, index)| is_retired(index)) {
+                let next_host = self.manifest.host_count.saturating_add(retired_hosts.len() as u32);
+                let host = *retired_hosts.entry((host_count, index)).or_insert(next_host);
+                markers.extend([(FaultPhase::Start, start_ns)].into_iter().chain(end).map(|(phase, time_ns)| {
+                    RecordedEvent {
+                        clock: ClockId { host, ..ClockId::default() },
+                        aligned_ns: time_ns,
+                        frame_time_ns: time_ns,
+                        timed: TimedEvent {
+                            process,
+                            time_ns,
+                            event: Event::Unrecorded { cause: GapCause::HostMissing, phase },
+                        },
+                    }
+                }));
+            }
+        }
+        markers.sort_by_key(|marker| marker.aligned_ns);
+        markers
+    }
+
     fn read_selection(&self, aircraft: u32, selection_ns: &[RangeInclusive<i64>]) -> AircraftReader<'_> {
         let mut processes: BTreeMap<_, _> = self.hosts.keys().map(|&host| (host, BTreeSet::new())).collect();
         for (&host, Part { manifest, .. }) in
@@ -277,6 +315,7 @@ impl Record {
         align_sessions(&mut sessions);
         let missed_starts_ns: BTreeMap<_, _> =
             self.hosts.keys().filter_map(|&host| Some((host, self.find_missed_start_ns(host, &sessions)?))).collect();
+        let markers = self.list_retired_host_markers(aircraft, &sessions).into();
         let series = processes.into_iter().filter_map(|(host, processes)| {
             let parts = self.list_series_parts(aircraft, host);
             let own = sessions.extract_if(.., |session| session.clock.host == host).collect();
@@ -287,7 +326,7 @@ impl Record {
             })
         });
         let series: Vec<_> = series.collect();
-        AircraftReader { heads: vec![None; series.len()], series }
+        AircraftReader { heads: vec![None; series.len()], series, markers }
     }
 }
 
@@ -295,6 +334,8 @@ impl Record {
 pub struct AircraftReader<'a> {
     series: Vec<SeriesReader<'a>>,
     heads: Vec<Option<RecordedEvent>>,
+    /// The gaps of retired hosts.
+    markers: VecDeque<RecordedEvent>,
 }
 
 impl AircraftReader<'_> {
@@ -313,7 +354,10 @@ impl Iterator for AircraftReader<'_> {
     type Item = RecordedEvent;
 
     fn next(&mut self) -> Option<RecordedEvent> {
-        if let [only] = self.series.as_mut_slice() {
+        if let [only] = self.series.as_mut_slice()
+            && self.markers.is_empty()
+            && self.heads[0].is_none()
+        {
             return only.read_event();
         }
         for (head, series) in self.heads.iter_mut().zip(&mut self.series) {
@@ -322,6 +366,8 @@ impl Iterator for AircraftReader<'_> {
             }
         }
         let heads = self.heads.iter_mut().filter(|head| head.is_some());
-        heads.min_by_key(|head| head.as_ref().map(|event| event.aligned_ns)).and_then(Option::take)
+        let head = heads.min_by_key(|head| head.as_ref().map(|event| event.aligned_ns));
+        let head_ns = head.as_deref().and_then(Option::as_ref).map_or(i64::MAX, |event| event.aligned_ns);
+        self.markers.pop_front_if(|marker| marker.aligned_ns <= head_ns).or_else(|| head?.take())
     }
 }

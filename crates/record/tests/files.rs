@@ -1,5 +1,6 @@
 //! The record's files return what was written, and name the cause of everything that is absent.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -381,5 +382,29 @@ proptest! {
         let (frames, causes) = read_samples(directory.path());
         let first_lost = (0..50).find(|frame| !frames.contains(frame)).unwrap_or(50);
         prop_assert_eq!((frames, causes), ((0..first_lost).chain(first_lost + 10..50).collect(), vec![GapCause::Damaged]));
+    }
+}
+
+#[test]
+fn retired_hosts_share_of_a_smaller_fleets_flight_is_a_gap_until_the_next_flight() {
+    for is_replaced in [false, true] {
+        let directories = [(); 3].map(|()| tempdir().unwrap());
+        let [first, second, replacement] = directories.each_ref().map(TempDir::path);
+        let last_hosts = [if is_replaced { replacement } else { first }, second];
+        for (hosts, host_count, first_block) in [([first, second], 2, 0), (last_hosts, 3, 50)] {
+            for (directory, host_index) in hosts.into_iter().zip(0..) {
+                let manifest = Manifest { kind: FlightKind::Up, host_index, host_count, ..create_manifest() };
+                write_run(directory, manifest, first_block, false);
+            }
+        }
+        let (mut is_missing, mut frames_in_gap) = (false, BTreeSet::new());
+        for event in read_events(&last_hosts).into_iter().filter(|event| event.timed.process == Process::SENSORS[0]) {
+            match event.timed.event {
+                Event::Unrecorded { cause: GapCause::HostMissing, phase } => is_missing = phase == FaultPhase::Start,
+                Event::Sample { frame, .. } if is_missing => frames_in_gap.extend([frame.0]),
+                _ => {}
+            }
+        }
+        assert_eq!(frames_in_gap, (0..20).filter(|_| is_replaced).collect());
     }
 }
