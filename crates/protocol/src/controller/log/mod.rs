@@ -46,7 +46,7 @@ pub struct CommandLog {
     /// The records of which the log holds no child.
     heads: BTreeSet<Mark>,
     pub head_sequences: [Sequence; 4],
-    /// For each chain, the entries with an outcome, and the merges. Those from before the chains are never evicted.
+    /// For each chain, the entries with an outcome, and the merges.
     settled_marks: [BTreeSet<Mark>; 4],
     /// For each chain, the receipts that arrived last. They are not evicted, since a binding may still follow, and a
     /// command that has waited in the gateway's queue can be older than any number of refusals.
@@ -121,14 +121,14 @@ impl CommandLog {
         }
         self.entries.insert(mark, Box::new(entry.clone()));
         self.head_sequences[index] = mark.sequence.max(self.head_sequences[index]);
-        let is_chained = mark.digest != Digest::GENESIS;
         if !entry.is_settled() {
             self.missing_outcomes.marks.insert(mark);
+            let is_chained = mark.digest != Digest::GENESIS;
             self.open_setpoint_marks.extend((is_chained && record.get_actuator() == Process::SURFACES).then_some(mark));
         } else {
             self.missing_outcomes.marks.remove(&mark);
             self.open_setpoint_marks.remove(&mark);
-            self.settled_marks[index].extend(is_chained.then_some(mark));
+            self.settled_marks[index].insert(mark);
             if entry.get_signed().is_some() {
                 self.pinned_marks[index].truncate(MAX_PINNED_RECEIPTS - 1);
                 self.pinned_marks[index].push_front(mark);
@@ -157,7 +157,8 @@ impl CommandLog {
     /// of an evicted one. `chain_index` is given if it is known.
     fn may_be_evicted(&self, mark: Mark, chain_index: Option<usize>) -> bool {
         let entry = self.entries.get(&mark);
-        if mark.digest == Digest::GENESIS || entry.is_some() && !self.missing_outcomes.marks.contains(&mark) {
+        // No record has the sequence number 0, which the gateway requests for an unread log.
+        if mark.sequence == Sequence(0) || entry.is_some() && !self.missing_outcomes.marks.contains(&mark) {
             return false;
         }
         match chain_index.or_else(|| Some(get_chain_index(entry?.to_record().get_actuator()))) {

@@ -60,14 +60,13 @@ fn memory_and_the_newest_file_hold_only_each_chain_s_newest_records_and_what_can
     let (mut log, mut file) = (CommandLog::load_entries(&[vec![0xff]]), vec![vec![0xff]]);
     let (releases, setpoints) = (create_chain(ReleaseCargo, 1..2000), create_chain(SetAltitude, 2000..42_000));
     append_entries(&mut log, &mut file, releases[..100].iter().chain(&releases[101..]).chain(&setpoints));
-    // A late copy of an evicted record.
-    append_entries(&mut log, &mut file, &setpoints[..2]);
+    // A late copy of evicted records, in the order of a refill.
+    append_entries(&mut log, &mut file, setpoints[..2].iter().rev());
     assert!(file.len() < COMPACTION_SLACK_ENTRIES + 5 * MAX_CACHED_RECORDS, "the file has {} entries", file.len());
     let (mut restarted, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
     for log in [&log, &restarted] {
-        // Each first record has no parent, like one from before the chains.
-        let create_range = |first: u64, end: u64| [first].into_iter().chain(end - MAX_CACHED_RECORDS as u64..end);
-        let expected = create_range(1, 2000).chain(create_range(2000, 42_000));
+        let create_range = |end: u64| end - MAX_CACHED_RECORDS as u64..end;
+        let expected = create_range(2000).chain(create_range(42_000));
         assert!(list_sequences(log.entries.keys()).into_iter().eq(expected));
         assert_eq!([&log.heads, &log.missing_parents.marks].map(list_sequences), [vec![100, 1999, 41_999], vec![101]]);
     }
@@ -193,4 +192,16 @@ fn repair_restores_the_outcomes_that_a_segment_has_lost() {
     for entry_count in [300, history.len()] {
         assert_segments_are_repaired(&history, &segment_entries[..entry_count]);
     }
+}
+
+#[test]
+fn settled_commands_from_before_the_chains_are_evicted_and_read_from_the_disk() {
+    let entries = Vec::from_iter((1..=2000).flat_map(|sequence| create_chain(ReleaseCargo, [sequence])));
+    let (mut file, mut process) = (Vec::new(), TestProcess::new(Process::CONTROLLERS[0]));
+    append_entries(&mut CommandLog::default(), &mut file, &entries);
+    let mut log = CommandLog::load_entries(&file);
+    assert_eq!((log.entries.len(), log.heads.len()), (MAX_CACHED_RECORDS, entries.len()));
+    let request = RecordRequest::from_marks(&[entries[0].to_record().compute_mark()].into(), &mut None, true).unwrap();
+    log.answer_request(Message::RecordRequest(request.clone()), &mut process.create_context());
+    assert!(matches!(&process.outbox.actions[..], [Action::ReadLog { request: read, .. }] if *read == request));
 }
