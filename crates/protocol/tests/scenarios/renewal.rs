@@ -63,11 +63,48 @@ fn p3_dead_actuator_is_given_up_within_2_s_up_to_a_round_trip_of_600_ms() {
     [10, 20, LONG_ROUND_TRIP_FRAMES].into_iter().for_each(check_wait_behind_dead_actuator);
 }
 
+#[test]
+fn p3_dead_actuator_is_given_up_within_2_s_at_a_round_trip_of_1200_ms() {
+    [35, 45, 60].into_iter().for_each(check_wait_behind_dead_actuator);
+}
+
+/// Submits commands for `actions`, and then a fuel cut, while `dead_actuators` are down.
+fn check_wait_behind_commands(round_trip_frames: u64, actions: &[CommandAction], dead_actuators: &[Process]) {
+    for phase_frames in [0, 3, 6, 9] {
+        let mut aircraft = start_with_ground_round_trip(round_trip_frames);
+        aircraft.run_frames(200 + phase_frames);
+        dead_actuators.iter().for_each(|&actuator| aircraft.kill_process(actuator));
+        for &action in actions {
+            aircraft.submit_command(action.get_name(), action, action.get_value_range().map(|_| 90.0), 120_000);
+        }
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        let frame_count =
+            aircraft.wait_until(500, |aircraft| aircraft.history.get_state("cut") == Some(CommandState::Executed));
+        for action in actions.iter().filter(|action| !dead_actuators.contains(&action.get_actuator())) {
+            assert_eq!(aircraft.history.get_state(action.get_name()), Some(CommandState::Executed));
+        }
+        assert!(frame_count <= TWO_SECONDS_FRAMES + round_trip_frames, "the fuel cut has waited for over 2 s");
+    }
+}
+
+#[test]
+fn p3_waits_for_two_dead_actuators_overlap_on_a_long_link() {
+    let actions = [CommandAction::ReleaseCargo, CommandAction::RestartEngine];
+    for round_trip_frames in [5, 15, 30, 60] {
+        check_wait_behind_commands(round_trip_frames, &actions, &actions.map(CommandAction::get_actuator));
+    }
+}
+
+#[test]
+fn p3_probed_actuator_keeps_its_command_behind_a_dead_one_on_a_long_link() {
+    check_wait_behind_commands(30, &[CommandAction::ReleaseCargo, CommandAction::SetHeading], &[Process::CARGO]);
+}
+
 /// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md).
 #[test]
 #[should_panic(expected = "the fuel cut has waited for over 2 s")]
-fn p3_dead_actuator_is_given_up_within_2_s_at_a_round_trip_of_1200_ms() {
-    check_wait_behind_dead_actuator(60);
+fn p3_setpoint_behind_a_dead_actuator_adds_no_wait_at_a_round_trip_of_1200_ms() {
+    check_wait_behind_commands(60, &[CommandAction::ReleaseCargo, CommandAction::SetHeading], &[Process::CARGO]);
 }
 
 /// Returns the frames until a fuel cut has executed behind a release whose actuator crashes instead of executing it.
@@ -95,9 +132,8 @@ fn p3_versions_for_new_boots_delay_a_fuel_cut_no_longer_than_a_dead_actuator_on_
     assert!(frame_counts.iter().all(|&count| count <= max_frame_count), "{frame_counts:?}");
 }
 
-/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md). Any command takes one round trip.
+/// Any command takes one round trip.
 #[test]
-#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_unresponsive_actuator_is_given_up_within_2_s_on_a_long_link() {
     let frame_count = measure_wait_behind_crash_loop(10);
     assert!(frame_count <= TWO_SECONDS_FRAMES + LONG_ROUND_TRIP_FRAMES, "the fuel cut has waited for over 2 s");
