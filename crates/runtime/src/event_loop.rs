@@ -67,6 +67,11 @@ impl EventLoop {
         ))
     }
 
+    /// Appends `entries` to the process's file, before any write of its node.
+    pub fn import_entries(&mut self, entries: &[Vec<u8>]) -> anyhow::Result<()> {
+        if entries.is_empty() { Ok(()) } else { self.storage.queue_entries(entries.to_vec()) }
+    }
+
     /// Drives `node` until SIGTERM, and then shuts it down. `finish_actions` runs whenever its actions are performed.
     pub fn run_node<N: Node>(mut self, node: &mut N, finish_actions: &mut impl FnMut(&mut N)) -> anyhow::Result<()> {
         // Starting a thread takes up to a millisecond and kernel-wide locks, so no frame should have to.

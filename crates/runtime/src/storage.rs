@@ -164,6 +164,11 @@ impl Storage {
         paths.flat_map(|path| fs::read(path).map(|bytes| decode_file(&bytes).entries).unwrap_or_default())
     }
 
+    /// Returns whether the file in `directory` has been rotated.
+    pub fn has_segments(directory: &Path) -> bool {
+        list_segments(directory).is_ok_and(|segments| !segments.is_empty())
+    }
+
     /// Writes still reach the kernel at once, but are synced once a second or on request. Each sync delays those of
     /// the devices on the same disk.
     pub fn defer_syncs(&mut self) {
@@ -193,8 +198,13 @@ impl Storage {
     }
 
     pub fn append_entry(&mut self, entry: Vec<u8>) -> anyhow::Result<()> {
-        self.queue_write(WriteKind::Append, vec![entry])?;
+        self.queue_entries(vec![entry])?;
         self.start_writer()
+    }
+
+    /// Appends `entries` once the writer has been started.
+    pub(crate) fn queue_entries(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
+        self.queue_write(WriteKind::Append, entries)
     }
 
     pub fn replace_entries(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {

@@ -1,7 +1,7 @@
 //! P2: the logs that the discrete actuators of earlier releases kept (journal/bug-137-upgrade-forgets-evicted-release.md).
 //!
 //! The controllers of 41f8a46 evicted old commands, so an actuator's log can be the only onboard record of an ID. That
-//! release ran the actuators on a controller's host, and that controller reads their logs as a part of its own.
+//! release ran the actuators on a controller's host, and that controller copies their logs into its own.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -15,6 +15,10 @@ use super::config::get_process_name;
 
 /// Returns the entries of the commands that `own_entries` lacks. `log_directory` is the controller's.
 pub fn read_actuator_entries(log_directory: &Path, own_entries: &[Vec<u8>], keys: &KeyRing) -> Vec<Vec<u8>> {
+    // The start before the first rotation has copied them, and `own_entries` no longer shows that.
+    if Storage::has_segments(log_directory) {
+        return Vec::new();
+    }
     let actuators = Process::ACTUATORS.into_iter().filter(|&actuator| actuator != Process::SURFACES);
     let read_entries = |actuator| Storage::read_entries(&log_directory.with_file_name(get_process_name(actuator)));
     let mut entries = Vec::from_iter(actuators.flat_map(read_entries));
@@ -58,5 +62,9 @@ mod tests {
         };
         assert!(list_ids(&[], &[0; 32]).contains("cargo"));
         assert_eq!([list_ids(&entries, &[0; 32]), list_ids(&[], b"later")], [BTreeSet::new(), BTreeSet::new()]);
+        std::fs::create_dir(directory.path().join("controller-0")).unwrap();
+        std::fs::copy(directory.path().join("actuator-cargo/entries"), directory.path().join("controller-0/entries.1"))
+            .unwrap();
+        assert_eq!(list_ids(&[], &[0; 32]), BTreeSet::new());
     }
 }

@@ -104,10 +104,12 @@ impl OnboardProcess<'_> {
             Router::new(membership.keys.clone(), membership.routes.clone(), route_updates),
             launch.uses_plain_calls,
         )?;
-        let (event_loop, mut stored_entries) =
+        let (mut event_loop, mut stored_entries) =
             EventLoop::new(launch.aircraft, bus, drivers.actuator, recorder, &launch.data_directory)?;
         if Process::CONTROLLERS.contains(&launch.process) {
-            stored_entries.extend(read_actuator_entries(&launch.data_directory, &stored_entries, &membership.keys));
+            let actuator_entries = read_actuator_entries(&launch.data_directory, &stored_entries, &membership.keys);
+            event_loop.import_entries(&actuator_entries)?;
+            stored_entries.extend(actuator_entries);
         }
         (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
         let create_node = |config, law| {
