@@ -12,7 +12,7 @@ Each controller also holds every non-repeatable command of its aircraft in memor
 
 **Fix, for the controllers.** 2,000 commands added 1.2 MiB to a controller (`controller_memory_grows`). Its log is one of the three memories that exactly-once relies on, so no record can be dropped. Old ones now
 [stay on the disk](bug-103-record-missed-by-both-controllers.md#old-setpoints), and the memory has each chain's newest 512. The reader's index takes 8 bytes for each entry that a search has passed, and is dropped 30 s after the last search.
-Records from before the chains, and non-repeatable commands that stay `unknown`, remain in memory.
+Non-repeatable commands that stay `unknown` remain in memory.
 
 **Not reproduced: the stalls.** The same item lists commit stalls and closed connections on overloaded machines, from earlier campaigns whose logs are gone. They were not reproduced, and their causes are unknown.
 
