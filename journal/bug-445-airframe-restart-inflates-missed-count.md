@@ -4,4 +4,4 @@
 
 **Cause.** The restarted surface counts from the last output in its checkpoint, which is up to 1 s old. This is from reading, and was not traced.
 
-**What is left to try.** No fix was attempted, for lack of time. The surface and the lanes could count from the last output that a lane was told of, which is up to 10 frames old. An exact count needs a write in every frame.
+**What is left to try.** No fix was attempted. The surface and the lanes could count from the last output that a lane was told of, which is up to 10 frames old. An exact count needs a write in every frame.
