@@ -409,12 +409,20 @@ fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
         let mut marker = Marker::read_file(directory).unwrap();
         (marker.is_moved_in, marker.layout_id) = (true, None);
         marker.write_file(directory).unwrap();
+        fs::rename(directory.join("data/gateway-0"), directory.join("data/gateway-1")).unwrap();
+    };
+    let install_earlier_move = |directory: &Path| {
+        let mut marker = Marker::read_file(directory).unwrap();
+        (marker.is_moved_in, marker.layout_id) = (true, None);
+        marker.write_file(directory).unwrap();
+        fs::remove_file(directory.join("gateways.toml")).unwrap();
     };
     for (name, fleets, prepare_last_start, expected_count) in [
         ("it stays", &[&first, &first][..], keep_files, 1),
         ("it stays, and has lost its data", &[&first, &first], delete_data, 1),
         ("it joins its first gateway", &[&idle, &second], keep_files, 1),
         ("move-data wrote the file", &[&first, &second], install_move, 1),
+        ("move-data wrote it for another gateway", &[&first, &second], install_earlier_move, 0),
         ("it changes gateways", &[&first, &second], keep_files, 0),
         ("it flies without one in between", &[&first, &idle, &second], keep_files, 0),
         ("its data is deleted", &[&first, &second], delete_data, 0),
@@ -552,4 +560,22 @@ fn move_refuses_hosts_of_which_only_some_have_installed_an_earlier_one() {
     transfer::create_moved_marker(&history.compute_generation()).write_file(&input.join("h0")).unwrap();
     let error = transfer_data(&fleet_file, &input, &output, false).unwrap_err().to_string();
     assert!(error.contains("installed on some hosts") && error.contains("old/h1"), "{error}");
+}
+
+#[test]
+fn host_that_missed_a_move_carries_no_operator_into_the_gateway_with_its_old_index() {
+    use gerrow_gateway::operators::{Operator, Rights, TokenFile};
+    let fleets = ["'h0', 'h1', 'h2'", "'h4', 'h5', 'h6'", "'h0', 'h5', 'h6'"]
+        .map(|hosts| parse_fleet(1, 0..7, &format!("[[gateway]]\nhosts = [{hosts}]")));
+    let directory = create_flown_directory(&fleets[0], 0);
+    let (path, operator) =
+        (directory.path().join("tokens.json"), Operator { name: "day".into(), rights: Rights::View });
+    TokenFile::update_file(&path, |tokens| tokens.add_operator(operator)).unwrap();
+    for (layout_count, expected_count) in [(1, 1), (3, 0)] {
+        let mut config = create_config(&fleets[layout_count - 1], 0, &directory);
+        config.keys.generation = Some(create_history(&fleets.each_ref()[..layout_count]).0.compute_generation());
+        let inspection = inspect_directory(&config).unwrap();
+        inspection.retire_tokens(&config).and_then(|()| inspection.marker.write_file(directory.path())).unwrap();
+        assert_eq!(TokenFile::read_file(&path).unwrap().unwrap().iter_operators().count(), expected_count);
+    }
 }

@@ -15,7 +15,7 @@ use gerrow_runtime::files::{create_directory_durably, find_unused_path};
 use super::log::log_warning;
 use super::readiness::Readiness;
 use super::token_retirement::{record_gateways, retire_foreign_operators};
-use super::{SupervisorConfig, get_data_root};
+use super::{SupervisorConfig, get_data_root, list_gateway_indexes};
 use crate::layout::{Marker, Memory, Status, Store, format_list, get_retired_root};
 use crate::{AddressBook, Fleet, ProcessId};
 
@@ -29,6 +29,8 @@ pub(crate) struct Inspection {
     pub marker: Marker,
     /// The copies that the host no longer uses, and whose memories survive without them.
     surplus: Vec<Store>,
+    /// The gateways to which the token file belongs, where the host's own record is outdated.
+    token_gateway_indexes: Option<BTreeSet<usize>>,
     pub status: Status,
     /// Whether the host may start only once the change is complete.
     pub must_wait: bool,
@@ -213,7 +215,16 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
         has_data: !stores.is_empty(),
         marker: if must_wait { old_marker } else { marker.clone() },
     };
-    Ok(Inspection { stored_marker, marker, surplus, status, must_wait })
+    // A move that the host has missed may have given its gateway's index to another.
+    let was_absent = passed_layouts.iter().skip(1).any(|layout| !layout.witness_indexes.contains(host_index));
+    let token_gateway_indexes = if !is_prepared && has_survived && was_absent {
+        Some(BTreeSet::new())
+    } else {
+        let moved_indexes =
+            list_gateway_indexes(directory).ok().filter(|indexes| is_unused_copy && !indexes.is_empty());
+        moved_indexes.map(BTreeSet::from_iter)
+    };
+    Ok(Inspection { stored_marker, marker, surplus, token_gateway_indexes, status, must_wait })
 }
 
 /// Returns an aircraft of `fleet` whose data `store` holds. A removed aircraft's data stays where it is.
@@ -245,10 +256,12 @@ impl Inspection {
     /// Acts only at the first start under a layout, and not on the token file that `gerrow move-data` has written for it.
     pub fn retire_tokens(&self, config: &SupervisorConfig) -> Result<()> {
         let is_arranged = |stored: &Marker| {
-            stored.layout_id.as_ref().map_or(stored.is_moved_in, |id| Some(id) == self.marker.layout_id.as_ref())
+            stored.layout_id.as_ref().map_or(stored.is_moved_in && stored.generation == self.marker.generation, |id| {
+                Some(id) == self.marker.layout_id.as_ref()
+            })
         };
         if !self.stored_marker.as_ref().is_some_and(is_arranged) {
-            retire_foreign_operators(config)?;
+            retire_foreign_operators(config, self.token_gateway_indexes.clone())?;
         }
         record_gateways(config).unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")));
         Ok(())

@@ -49,10 +49,16 @@ fn list_own_indexes(SupervisorConfig { fleet, host_index, .. }: &SupervisorConfi
 }
 
 /// Removes the operators from the host's token files if it has left all the gateways that it once ran. Each file stays,
-/// with its revocations, so that a gateway on loopback goes on requiring a token.
-pub(super) fn retire_foreign_operators(config: &SupervisorConfig) -> Result<()> {
+/// with its revocations, so that a gateway on loopback goes on requiring a token. `known_indexes` overrides the record.
+pub(super) fn retire_foreign_operators(
+    config: &SupervisorConfig,
+    known_indexes: Option<BTreeSet<usize>>,
+) -> Result<()> {
     let (own_indexes, gateways) = (list_own_indexes(config), &config.fleet.gateways);
-    if find_last_indexes(config).is_none_or(|last_indexes| !last_indexes.is_disjoint(&own_indexes)) {
+    if known_indexes
+        .or_else(|| find_last_indexes(config))
+        .is_none_or(|last_indexes| !last_indexes.is_disjoint(&own_indexes))
+    {
         return Ok(());
     }
     for index in own_indexes {
