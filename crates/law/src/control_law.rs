@@ -175,6 +175,9 @@ fn decode_state<S: DeserializeOwned>(bytes: &[u8]) -> Result<(Selector, S), LawE
         if !trailing.is_empty() {
             (selector.monitor, trailing) = postcard::take_from_bytes(trailing)?;
         }
+        if !trailing.is_empty() {
+            (selector.unconfirmed_round_counts, trailing) = postcard::take_from_bytes(trailing)?;
+        }
         postcard::Result::Ok(((selector, law_state), trailing))
     };
     match decode_parts() {
@@ -184,12 +187,18 @@ fn decode_state<S: DeserializeOwned>(bytes: &[u8]) -> Result<(Selector, S), LawE
     }
 }
 
-/// The monitor comes last and only while it holds a verdict, so every revision of selection has the same layout.
+/// The monitor and the unconfirmed rounds come last and only while they are needed, so every revision of selection has
+/// the same layout.
 fn encode_state(selector: &Selector, law_state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), LawError> {
     bytes.clear();
     let convert_error = |error| LawError::Failed(format!("the state can't be serialized: {error}"));
     let selector_size = postcard::to_io(selector, &mut *bytes).map_err(convert_error)?.len();
     match postcard::to_io(law_state, &mut *bytes).map_err(convert_error)?.len() - selector_size {
+        0..=MAX_LAW_STATE_BYTES if selector.unconfirmed_round_counts != [[0; 3]; 3] => {
+            postcard::to_io(&(selector.monitor, selector.unconfirmed_round_counts), bytes)
+                .map(drop)
+                .map_err(convert_error)
+        }
         0..=MAX_LAW_STATE_BYTES if selector.monitor == Default::default() => Ok(()),
         0..=MAX_LAW_STATE_BYTES => postcard::to_io(&selector.monitor, bytes).map(drop).map_err(convert_error),
         size => Err(LawError::Failed(format!("the state has {size} bytes; expected at most {MAX_LAW_STATE_BYTES}"))),

@@ -9,8 +9,8 @@ use crate::{Envelope, Samples, Setpoints, Values};
 /// The largest serialized state that a [`ControlLaw`](crate::ControlLaw) may have.
 pub const MAX_LAW_STATE_BYTES: usize = 64 * 1024;
 
-/// The largest state of a [`Law`]: the control law's, and at most 82 bytes of sensor selection.
-pub const MAX_STATE_BYTES: usize = MAX_LAW_STATE_BYTES + 82;
+/// The largest state of a [`Law`]: the control law's, and at most 91 bytes of sensor selection.
+pub const MAX_STATE_BYTES: usize = MAX_LAW_STATE_BYTES + 91;
 
 /// One named quantity of a sample or an output, with its valid range.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

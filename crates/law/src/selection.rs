@@ -13,7 +13,7 @@ use crate::disagreement::{DisagreementMonitor, create_mask};
 use crate::{FieldRange, Fields, Samples, SensorFlags, Values};
 
 /// Increment it with each change of behavior. A record replays with the revision that flew it.
-pub(crate) const SELECTION_VERSION: u32 = 3;
+pub(crate) const SELECTION_VERSION: u32 = 4;
 
 /// Below 0.5, so that after one wrong selection the prediction is still nearer the healthy sensor.
 const PREDICTION_GAIN: f32 = 0.3;
@@ -49,6 +49,9 @@ pub(crate) struct Selector {
     histories: [SensorHistory; 3],
     #[serde(skip)]
     pub(crate) monitor: DisagreementMonitor,
+    /// For each sensor, how many of its rounds ended only because each other sensor was absent.
+    #[serde(skip)]
+    pub(crate) unconfirmed_round_counts: [[u8; 3]; 3],
 }
 
 impl Selector {
@@ -58,10 +61,10 @@ impl Selector {
             samples.each_ref().map(|sample| sample.as_deref().filter(|values| S::accepts_values(values)));
         let frozen_count = self.count_frozen();
         let hashes = valid_samples.map(|sample| sample.map(hash_values));
-        if version >= 3 {
-            self.count_rounds(hashes);
-        } else {
-            self.update_histories(hashes, version);
+        match version {
+            0..=2 => self.update_histories(hashes, version),
+            3 => self.count_rounds(hashes),
+            _ => self.count_confirmed_rounds(hashes),
         }
 
         let mut flags = SensorFlags::default();
@@ -109,7 +112,44 @@ impl Selector {
     }
 
     /// A round lasts until every other present sensor has changed, so the sensors may differ in rate and phase. A second
-    /// constant sensor is evidence that the quantities themselves are constant, and ends no round.
+    /// constant sensor is evidence that the quantities themselves are constant, and ends no round, unless it is frozen.
+    fn count_confirmed_rounds(&mut self, hashes: [Option<[u8; 4]>; 3]) {
+        let (mut changed_bits, mut constant_bits) = (0, 0);
+        for (index, (history, hash)) in self.histories.iter_mut().zip(hashes).enumerate() {
+            let Some(sample_hash) = hash else { continue };
+            if sample_hash != history.sample_hash {
+                changed_bits |= CHANGED_BIT << index;
+                (*history, self.unconfirmed_round_counts[index]) = (SensorHistory { sample_hash, repeats: 0 }, [0; 3]);
+            } else if !history.is_frozen() {
+                constant_bits |= CHANGED_BIT << index;
+            }
+        }
+        for (index, (history, counts)) in self.histories.iter_mut().zip(&mut self.unconfirmed_round_counts).enumerate()
+        {
+            let own_bit = CHANGED_BIT << index;
+            if changed_bits & own_bit != 0 || history.is_frozen() {
+                continue;
+            }
+            let others = [(1, 2), (2, 1)].map(|(step, third_step)| ((index + step) % 3, (index + third_step) % 3));
+            for (other, third) in others.into_iter().filter(|&(other, _)| hashes[other].is_some()) {
+                let count = std::mem::take(&mut counts[other]);
+                // `other` has returned unchanged, so those rounds show only that `third` has changed.
+                if count > 0 && constant_bits & CHANGED_BIT << other != 0 {
+                    history.repeats = (history.repeats & COUNT_MASK).saturating_sub(count) | CHANGED_BIT << third;
+                }
+            }
+            history.repeats |= changed_bits;
+            let other_bits = (changed_bits | constant_bits) & !own_bit;
+            if hashes[index].is_some() && other_bits != 0 && history.repeats & other_bits == other_bits {
+                for (other, _) in others {
+                    counts[other] = counts[other].saturating_add((history.repeats & CHANGED_BIT << other == 0).into());
+                }
+                history.repeats = (history.repeats & COUNT_MASK) + 1;
+            }
+        }
+    }
+
+    /// The rule of revision 3, in which a sensor that returns unchanged clears the other sensors' counts.
     fn count_rounds(&mut self, hashes: [Option<[u8; 4]>; 3]) {
         let (mut present_bits, mut changed_bits, mut has_constant_return) = (0, 0, false);
         for (index, (history, hash)) in self.histories.iter().zip(hashes).enumerate() {
@@ -202,7 +242,7 @@ mod tests {
     fn largest_selector_fits_beside_the_largest_law_state() {
         let selector = Selector { prediction: [0.0; MAX_FIELD_COUNT].into_iter().collect(), ..Selector::default() };
         assert_eq!(
-            postcard::to_stdvec(&(&selector, selector.monitor)).unwrap().len(),
+            postcard::to_stdvec(&(&selector, selector.monitor, selector.unconfirmed_round_counts)).unwrap().len(),
             MAX_STATE_BYTES - MAX_LAW_STATE_BYTES
         );
     }

@@ -161,3 +161,44 @@ fn frozen_sensor_beside_two_of_any_rate_and_phase_is_left_out() {
         assert!(masks.iter().all(|&mask| mask <= 0b001) && masks.last() == Some(&0b001), "{intervals:?}: {masks:?}");
     }
 }
+
+#[test]
+fn frozen_sensor_beside_a_slow_one_with_dropouts_is_left_out() {
+    for (dropout_interval, phase, has_third) in [(43, 0, true), (3, 4, true), (7, 9, true), (3, 0, false)] {
+        let mut channel = Channel::new();
+        let select_flags = |index: u32| {
+            let [second, third] = [index / 10, (index + phase) / 10].map(|value| [value as f32, 0.0]);
+            let second: &[f32] = if index.is_multiple_of(dropout_interval) { &[] } else { &second };
+            let step = channel.try_select([&[0.5, 0.0], second, if has_third { &third } else { &[] }]);
+            Some(step.ok()?.sensor_flags.frozen)
+        };
+        let masks: Vec<_> = (0..=130).filter_map(select_flags).collect();
+        assert!(
+            masks.iter().all(|&mask| mask <= 0b001) && masks.last() == Some(&0b001),
+            "{dropout_interval}: {masks:?}"
+        );
+    }
+}
+
+#[test]
+fn absences_of_a_second_constant_sensor_do_not_add_up() {
+    let steady: &[f32] = &[5.0, 5.0];
+    for (first_interval, second_interval) in [(1, 2), (1, 9), (2, 2), (3, 5), (9, 9)] {
+        let mut channel = Channel::new();
+        channel.select_flags([steady; 3]);
+        for index in 0..1000 {
+            let first = if index % first_interval == 0 { steady } else { &[] };
+            let second = if index % second_interval == 1 { steady } else { &[] };
+            assert_eq!(channel.select_flags([first, second, &[index as f32, 0.0]]).frozen, 0);
+        }
+    }
+}
+
+#[test]
+fn flagged_sensor_does_not_hide_a_second_frozen_one() {
+    let mut channel = Channel::new();
+    let select_step =
+        |index: u32| channel.try_select([&[0.5, 0.0], &[index.min(20) as f32, 0.0], &[index as f32, 0.0]]);
+    let step = (0..=31).map(select_step).last().unwrap().unwrap();
+    assert_eq!(step.sensor_flags, SensorFlags { used: 0b100, invalid: 0, frozen: 0b011, disagreeing: 0 });
+}

@@ -30,7 +30,7 @@ use gerrow_law::LawError;
 use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
 pub use reset_guard::{FailureCounter, ResetFailure, ResetGuard};
-use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
+use samples::{FrozenSamples, SampleSet, SensorMask, create_mask, iter_sensors};
 use states::Computed;
 
 use crate::config::{MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS};
@@ -60,6 +60,7 @@ pub struct Channel {
     frame: Frame,
     jump_count: u8,
     samples: SampleSet,
+    frozen_samples: FrozenSamples,
     parents: ParentTracker,
     commands: CommandQueue,
     attempts: Vec<Attempt>,
@@ -281,6 +282,9 @@ impl Channel {
         let computed = result.ok()?;
         let Computed { digest, ref record, ref state } = computed;
         let FrameInputs { ref samples, ref command, reset } = record.inputs;
+        if self.frozen_samples.observe_record(record) && reset {
+            return None;
+        }
         if !reset {
             self.reset_guard.clear_failures();
         }

@@ -1,11 +1,11 @@
 //! The samples that a channel and its peers hold for one frame.
 
-use gerrow_law::Samples;
+use gerrow_law::{Samples, SensorFlags, Values};
 use gerrow_record::{Frame, Process};
 
 use crate::keys::KeyRing;
 use crate::lane_view::REDUNDANT_FRAMES;
-use crate::message::Sample;
+use crate::message::{FrameRecord, Sample};
 
 /// Longer than a queue in the network lasts.
 const LATE_SENSOR_FRAMES: u64 = 25;
@@ -22,6 +22,23 @@ pub fn create_mask(contains: impl Fn(usize) -> bool) -> SensorMask {
 
 pub fn iter_sensors(mask: SensorMask) -> impl Iterator<Item = Process> {
     (0..3).filter(move |sensor| mask & (1 << sensor) != 0).map(|sensor| Process::SENSORS[sensor])
+}
+
+/// The samples that sensor selection has flagged as frozen. A reset starts the selection anew, and would use them.
+#[derive(Clone, Debug, Default)]
+pub struct FrozenSamples([Option<Box<Values>>; 3]);
+
+impl FrozenSamples {
+    /// Returns whether `record` uses only samples that an earlier record has flagged.
+    pub fn observe_record(&mut self, record: &FrameRecord) -> bool {
+        let SensorFlags { used, frozen, .. } = record.sensor_flags;
+        for (sensor, (stored, sample)) in self.0.iter_mut().zip(&record.inputs.samples).enumerate() {
+            if (used | frozen) & 1 << sensor != 0 && sample.is_some() && stored.as_deref() != sample.as_ref() {
+                *stored = sample.as_ref().filter(|_| frozen & 1 << sensor != 0).cloned().map(Box::new);
+            }
+        }
+        used != 0 && used & create_mask(|sensor| self.0[sensor].is_none()) == 0
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]

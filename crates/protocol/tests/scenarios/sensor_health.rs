@@ -58,3 +58,32 @@ fn sensor_with_one_invalid_sample_a_second_stays_faulty() {
         assert_eq!(get_sensor_health(&mut aircraft), Health::Faulty);
     }
 }
+
+#[test]
+fn reset_does_not_fly_on_a_frozen_sample_alone() {
+    for has_invalid_samples in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        let fill_samples = |aircraft: &mut Aircraft, is_selected: fn(Process) -> bool, value| {
+            aircraft.rewrite_packets(move |packet| {
+                if let Message::Sample(sample) = &mut packet.message
+                    && is_selected(packet.sender)
+                {
+                    sample.values.fill(value);
+                    *sample = Sample::new(get_keys(packet.sender), sample.frame, sample.values.clone());
+                }
+            })
+        };
+        fill_samples(&mut aircraft, |sender| sender == SENSOR, 1.0);
+        assert_eq!(aircraft.run_frames(50), 0);
+        if has_invalid_samples {
+            fill_samples(&mut aircraft, |sender| sender != SENSOR, f32::MAX);
+        } else {
+            aircraft.drop_packets(|packet| packet.sender != SENSOR && matches!(packet.message, Message::Sample(_)));
+        }
+        aircraft.run_frames(5);
+        assert_eq!(aircraft.run_frames(100), 100);
+        aircraft.clear_filters();
+        aircraft.drop_packets(|packet| packet.sender != SENSOR && matches!(packet.message, Message::Sample(_)));
+        aircraft.wait_until(20, |aircraft| aircraft.is_flying());
+    }
+}
