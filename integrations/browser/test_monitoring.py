@@ -213,6 +213,14 @@ def test_banner_dates_the_page_by_its_oldest_part(fleet, page):
     assert re.search(r"\d\d:\d\d:\d\d", banner)[0] in earlier_times
 
 
+def test_alert_of_a_removed_aircraft_disappears(fleet, large_fleet, page):
+    raise_alert(large_fleet[399])
+    page.goto(fleet.url)
+    expect(page.locator("#alerts li")).to_contain_text("Aircraft 399")
+    large_fleet.pop()
+    expect(page.locator("#alerts li")).to_have_text("No critical alert")
+
+
 def test_alert_that_has_ended_does_not_hide_a_live_one(fleet, large_fleet, page):
     raise_alert(large_fleet[3])
     large_fleet[3]["unacknowledged_alert"]["end_time_unix_us"] = 1

@@ -54,13 +54,15 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
     if CommandAction::NON_REPEATABLE.contains(&action) && !arguments.yes {
         confirm_hazard(aircraft, action.get_name())?;
     }
+    // Only setpoints are ordered by their issue time.
+    let max_query_duration = Duration::from_millis(if value.is_some() { request.get_ttl_ms()? / 4 } else { 0 }.into());
     let issue_time = Instant::now();
     let id_stream = if is_json { Stream::Error } else { Stream::Output };
     id_stream.print_line(format!("id: {}", request.id.escape_debug()));
 
     let command = follow_command(timeout, !is_new_id, |wait| {
         if request.issued_at_ms.is_none() {
-            request.issued_at_ms = Some(client.fetch_gateway_time_ms(issue_time)?);
+            request.issued_at_ms = Some(client.refine_gateway_time_ms(issue_time, max_query_duration)?);
         }
         let result = client.submit_command(aircraft, &request, wait);
         request.is_new_id = false;

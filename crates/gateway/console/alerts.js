@@ -108,7 +108,8 @@ export function createAlertBar(operator) {
     showFleet(fleet) {
       const current = fleet.flatMap(({ unacknowledged_alert }) => unacknowledged_alert ?? []);
       current.sort((first, second) => first.time_unix_us - second.time_unix_us);
-      for (const { number, unacknowledged_alert } of fleet) if (!unacknowledged_alert) alerts.delete(number);
+      const numbers = new Set(current.map(({ aircraft }) => aircraft));
+      for (const number of alerts.keys()) if (!numbers.has(number)) alerts.delete(number);
       for (const alert of current) alerts.set(alert.aircraft, alert);
       criticalNumbers = fleet.filter(({ alert }) => alert === "critical").map(({ number }) => number);
       if (!alerts.size) errorText = "";

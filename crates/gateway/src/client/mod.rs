@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use gerrow_record::{CommandId, Process};
+use gerrow_record::{CommandId, CommandSpec, Process};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -23,6 +23,9 @@ use crate::api::{Command, CommandRequest, ErrorBody, GatewayInfo};
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for each replica but the last. A paused one accepts connections and never replies.
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Less than the time between two setpoints, of which the second is issued after the first has executed.
+const MAX_TIME_ERROR: Duration = Duration::from_millis(5);
+const MAX_TIME_QUERY_COUNT: usize = 3;
 pub const FOREIGN_REPLY_MESSAGE: &str = "the reply is not a gateway's";
 
 #[derive(Debug, thiserror::Error)]
@@ -104,6 +107,36 @@ impl Client {
             return Err(ClientError::Status { status: StatusCode::SERVICE_UNAVAILABLE.as_u16(), message });
         }
         Ok(time_unix_ms.saturating_sub(instant.elapsed().as_millis() as u64))
+    }
+
+    /// Like [`Self::fetch_gateway_time_ms`], but repeats a slow query, within `max_duration` of `instant`.
+    /// A delayed reply makes the result early, and a setpoint would then rank before the client's previous one.
+    pub fn refine_gateway_time_ms(&self, instant: Instant, max_duration: Duration) -> Result<u64, ClientError> {
+        let mut start_time = Instant::now();
+        let mut time_ms = self.fetch_gateway_time_ms(instant)?;
+        for _ in 1..MAX_TIME_QUERY_COUNT {
+            if start_time.elapsed() <= MAX_TIME_ERROR || instant.elapsed() >= max_duration {
+                break;
+            }
+            start_time = Instant::now();
+            let Ok(next_ms) = self.fetch_gateway_time_ms(instant) else { break };
+            time_ms = time_ms.max(next_ms);
+        }
+        Ok(time_ms)
+    }
+
+    /// Returns whether `error` shows that no attempt to submit `spec` is ever accepted. Another 400 can depend on the
+    /// aircraft's setpoints or on a replica's clock, so a delayed attempt may still pass.
+    pub fn is_final_rejection(&self, spec: &CommandSpec, error: &ClientError) -> bool {
+        match error {
+            ClientError::Status { status: 409, message } => message != FOREIGN_REPLY_MESSAGE,
+            ClientError::Status { status: 400, .. } => self.fetch_json("/v1/gateway").is_ok_and(|info: GatewayInfo| {
+                let range =
+                    info.actions.into_iter().find(|action| action.name == spec.action).and_then(|action| action.range);
+                range.zip(spec.value).is_some_and(|(range, value)| !(range.min..=range.max).contains(&value))
+            }),
+            _ => false,
+        }
     }
 
     /// Submits a command, and waits up to `wait` for its outcome.
@@ -280,6 +313,36 @@ mod tests {
     fn slow_replica_is_used_when_the_last_is_down() {
         let slow = start_server(FAILOVER_TIMEOUT + Duration::from_millis(200));
         Client::new(&format!("{slow},{}", find_closed_address()), None).fetch_json::<()>("/").unwrap();
+    }
+
+    #[test]
+    fn delayed_reply_does_not_backdate_a_setpoint() {
+        let (listener, instant) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
+        let client = Client::new(&listener.local_addr().unwrap().to_string(), None);
+        std::thread::spawn(move || {
+            for (mut stream, delay_ms) in listener.incoming().flatten().zip([1000, 0, 1000]) {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let time_ms = 100_000 + instant.elapsed().as_millis() as u64;
+                let body = serde_json::json!({"time_unix_ms": time_ms, "replicas": [], "actions": []});
+                std::thread::sleep(Duration::from_millis(delay_ms));
+                write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}").unwrap();
+            }
+        });
+        let time_ms = client.refine_gateway_time_ms(instant, Duration::MAX).unwrap();
+        assert!((99_100..=100_001).contains(&time_ms), "{time_ms}");
+    }
+
+    #[test]
+    fn only_a_conflict_or_a_value_outside_the_widest_range_is_a_final_rejection() {
+        let action = serde_json::json!({"name": gerrow_record::CommandAction::SetAltitude, "is_repeatable": true, "range": {"min": 1, "max": 9}});
+        let body = serde_json::json!({"time_unix_ms": 0, "replicas": [], "actions": [action]});
+        let reply = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
+        let client = Client::new(&start_server_with_reply(Duration::ZERO, reply).to_string(), None);
+        for (status, value, expected) in [(400, 10.0, true), (400, 9.0, false), (409, 9.0, true), (503, 9.0, false)] {
+            let (id, action) = ("a".to_owned().try_into().unwrap(), gerrow_record::CommandAction::SetAltitude);
+            let error = ClientError::Status { status, message: String::new() };
+            assert_eq!(client.is_final_rejection(&CommandSpec { id, action, value: Some(value) }, &error), expected);
+        }
     }
 
     #[test]

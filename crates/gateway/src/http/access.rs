@@ -39,7 +39,12 @@ pub fn create_cors_layer(gateway: Gateway) -> CorsLayer {
 }
 
 fn is_replica_origin(gateway: &Gateway, origin: &[u8]) -> bool {
-    gateway.list_replica_urls().iter().any(|url| url.as_bytes().eq_ignore_ascii_case(origin))
+    gateway.list_replica_urls().iter().any(|url| has_origin(url, origin))
+}
+
+/// A browser omits the scheme's default port from `origin`.
+fn has_origin(url: &str, origin: &[u8]) -> bool {
+    url.strip_suffix(":80").unwrap_or(url).as_bytes().eq_ignore_ascii_case(origin)
 }
 
 /// Refuses a request that a page from another site has caused.
@@ -108,4 +113,16 @@ fn is_loopback_host(host: &str) -> bool {
         let name = authority.host().trim_matches(['[', ']']);
         name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn origin_of_a_replica_on_port_80_has_no_port() {
+        assert!(has_origin("http://10.0.0.80:80", b"http://10.0.0.80"));
+        assert!(has_origin("http://10.0.0.1:8080", b"http://10.0.0.1:8080"));
+        assert!(!has_origin("http://10.0.0.1:8080", b"http://10.0.0.1"));
+    }
 }
