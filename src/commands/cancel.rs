@@ -28,15 +28,20 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let mut is_requested = false;
     // The cancellation goes first, since a starting gateway holds a look-up until it has resumed the command.
-    let result = follow_command(timeout, false, |wait| {
-        if is_requested {
-            return client.get_command(id, wait);
-        }
-        match client.cancel_command(id) {
-            Err(ClientError::Status { status: 409, .. }) => client.get_command(id, Duration::ZERO),
-            result => result.inspect(|_| is_requested = true),
-        }
-    })?;
+    let result = follow_command(
+        timeout,
+        false,
+        |_| false,
+        |wait| {
+            if is_requested {
+                return client.get_command(id, wait);
+            }
+            match client.cancel_command(id) {
+                Err(ClientError::Status { status: 409, .. }) => client.get_command(id, Duration::ZERO),
+                result => result.inspect(|_| is_requested = true),
+            }
+        },
+    )?;
     let command = match result {
         Ok(command) => command,
         Err(reason) => {

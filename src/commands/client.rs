@@ -46,9 +46,11 @@ impl ClientArguments {
 /// Once any request may have reached the gateway, every failure gives the state `unknown`, or else, if nothing is known of
 /// the command, the inner error with the reason. With `may_be_retry`, an earlier run may have sent such a request, so
 /// only a reply that the command itself is invalid or conflicts shows that it was not accepted.
+/// `is_final_rejection` selects the errors that rule out every attempt, also an unanswered one.
 pub fn follow_command(
     timeout: Duration,
     may_be_retry: bool,
+    is_final_rejection: impl Fn(&ClientError) -> bool,
     mut send_request: impl FnMut(Duration) -> Result<Command, ClientError>,
 ) -> Result<Result<Command, String>> {
     let deadline = Instant::now() + timeout;
@@ -66,6 +68,7 @@ pub fn follow_command(
                 break error.to_string();
             }
             Err(error) if !may_be_accepted && is_rejection(&error) => return Err(error.into()),
+            Err(error) if latest.is_none() && is_final_rejection(&error) => return Err(error.into()),
             Err(error) => {
                 std::thread::sleep(RETRY_INTERVAL);
                 error.to_string()
@@ -114,11 +117,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn final_rejection_ends_an_uncertain_submission() {
+        let mut statuses = [503].into_iter();
+        let send_request = |_| Err(ClientError::Status { status: statuses.next().unwrap_or(409), message: "".into() });
+        let is_conflict = |error: &ClientError| matches!(error, ClientError::Status { status: 409, .. });
+        assert!(follow_command(Duration::from_secs(10), false, is_conflict, send_request).is_err());
+    }
+
+    #[test]
     fn retry_is_rejected_only_by_a_gateway_that_has_read_it() {
         let messages = [(BODY_TIMEOUT_MESSAGE, false), (FOREIGN_REPLY_MESSAGE, false), ("ttl_ms is 0", true)];
         for (message, is_rejected) in messages {
             let send_request = |_| Err(ClientError::Status { status: 400, message: message.into() });
-            assert_eq!(follow_command(Duration::ZERO, true, send_request).is_err(), is_rejected, "{message}");
+            assert_eq!(
+                follow_command(Duration::ZERO, true, |_| false, send_request).is_err(),
+                is_rejected,
+                "{message}"
+            );
         }
     }
 }

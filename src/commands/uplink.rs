@@ -60,7 +60,8 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
     let id_stream = if is_json { Stream::Error } else { Stream::Output };
     id_stream.print_line(format!("id: {}", request.id.escape_debug()));
 
-    let command = follow_command(timeout, !is_new_id, |wait| {
+    let is_final_rejection = |error: &_| client.is_final_rejection(&spec, error);
+    let command = follow_command(timeout, !is_new_id, is_final_rejection, |wait| {
         if request.issued_at_ms.is_none() {
             request.issued_at_ms = Some(client.refine_gateway_time_ms(issue_time, max_query_duration)?);
         }

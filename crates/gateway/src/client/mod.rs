@@ -334,12 +334,14 @@ mod tests {
 
     #[test]
     fn only_a_conflict_or_a_value_outside_the_widest_range_is_a_final_rejection() {
-        let action = serde_json::json!({"name": gerrow_record::CommandAction::SetAltitude, "is_repeatable": true, "range": {"min": 1, "max": 9}});
+        let range = serde_json::json!({"min": 1, "max": 9, "unit": "m"});
+        let name = gerrow_record::CommandAction::SetAltitude;
+        let action = serde_json::json!({"name": name, "is_repeatable": true, "range": range});
         let body = serde_json::json!({"time_unix_ms": 0, "replicas": [], "actions": [action]});
         let reply = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
         let client = Client::new(&start_server_with_reply(Duration::ZERO, reply).to_string(), None);
         for (status, value, expected) in [(400, 10.0, true), (400, 9.0, false), (409, 9.0, true), (503, 9.0, false)] {
-            let (id, action) = ("a".to_owned().try_into().unwrap(), gerrow_record::CommandAction::SetAltitude);
+            let (id, action) = ("a".to_owned().try_into().unwrap(), name);
             let error = ClientError::Status { status, message: String::new() };
             assert_eq!(client.is_final_rejection(&CommandSpec { id, action, value: Some(value) }, &error), expected);
         }
