@@ -279,8 +279,9 @@ pub(crate) mod tests {
 
     #[test]
     fn background_socket_is_read_first_and_does_not_wake() {
-        for uses_plain_calls in [false, true] {
-            let [mut receiver, mut sender, _] = bind_channels(0, uses_plain_calls);
+        // Another test's child process holds copies of the closed sockets until its `exec`, so no port is bound twice.
+        for (test_index, uses_plain_calls) in [(0, false), (7, true)] {
+            let [mut receiver, mut sender, _] = bind_channels(test_index, uses_plain_calls);
             send_to_first(&mut sender, TrafficClass::Background, 0..5);
             let deadline_ns = read_monotonic_ns() + 5_000_000;
             receiver.wait_for_input(Wakeup { deadline_ns, on_background: false });
