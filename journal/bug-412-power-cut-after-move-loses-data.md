@@ -6,6 +6,6 @@
 
 **Fix.** The commands sync before and after the renames. For any other way of copying, a host syncs its file system before it starts on the output of `move-data`.
 
-**Test.** Only a real file system shows it. Script: `power_cut_after_move_loses_data`.
+**Test.** Only a real file system shows it. Scripts: `power_cut_after_move_loses_data`, and `power_cut_after_move_empties_segments` for the controllers' older segments, which commit e265c804 left with 0 bytes.
 
 **Cost.** Data that is copied in another way is at risk until that first start.

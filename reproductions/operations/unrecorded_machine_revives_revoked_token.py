@@ -7,6 +7,8 @@ Steps, with two replicated gateways. `former` is an operator of gateway 0 only.
 2. `former` is revoked (exit 0). Both gateways answer 401.
 3. The freed machine replaces one of gateway 1, without move-data. `former` sends release-cargo to gateway 1.
 With --control the freed machine runs once on GERROW before it leaves. Promises: SEC-1 and SEC-2.
+
+Both cases are fixed: see journal/bug-419-unrecorded-machine-revives-revoked-token.md.
 """
 
 import os

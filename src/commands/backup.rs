@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use gerrow_fleet::supervisor::{get_gateway_directory, list_gateway_indexes, lock_directory};
 use gerrow_fleet::{read_completed_generation, restore_completed_generation};
 use gerrow_gateway::{BackupOrigin, BackupSummary, back_up_journal, read_backup_origin, restore_journal};
-use gerrow_runtime::files::create_inherited_directory;
+use gerrow_runtime::files::{create_inherited_directory, ignore_absence};
 use gerrow_runtime::output::write_result;
 
 #[derive(clap::Args)]
@@ -25,15 +25,18 @@ pub struct Arguments {
 impl Arguments {
     /// Returns the index of the only gateway in the data directory, or `None` if it has none.
     fn find_only_gateway(&self) -> anyhow::Result<Option<usize>> {
-        let mut indexes = list_gateway_indexes(&self.data_directory).unwrap_or_default();
-        let (name, count) = (self.data_directory.display(), indexes.len());
+        let name = self.data_directory.display();
+        let mut indexes = ignore_absence(list_gateway_indexes(&self.data_directory))
+            .with_context(|| format!("cannot read {name}"))?
+            .unwrap_or_default();
+        let count = indexes.len();
         ensure!(count <= 1, "--data-directory {name} holds {count} gateways; choose one with --gateway-index");
         Ok(indexes.pop())
     }
 
-    fn find_restored_gateway(&self) -> anyhow::Result<usize> {
-        match (self.gateway_index, read_backup_origin(&self.file)) {
-            (Some(index), _) | (None, BackupOrigin::Gateway(index, _)) => Ok(index),
+    fn find_restored_gateway(&self, origin: &BackupOrigin) -> anyhow::Result<usize> {
+        match (self.gateway_index, origin) {
+            (Some(index), _) | (None, &BackupOrigin::Gateway(index, _)) => Ok(index),
             (None, BackupOrigin::Unknown) => Ok(self.find_only_gateway()?.unwrap_or(0)),
             (None, BackupOrigin::LaterGateway) => self.find_only_gateway()?.with_context(|| {
                 format!("{} is not a journal of gateway 0; name its gateway with --gateway-index", self.file.display())
@@ -48,7 +51,7 @@ pub fn run_backup(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => arguments.find_only_gateway()?.unwrap_or(0),
     };
     let (directory, name) = (get_gateway_directory(&arguments.data_directory, index), arguments.file.display());
-    let generation = read_completed_generation(&arguments.data_directory);
+    let generation = read_completed_generation(&arguments.data_directory)?;
     let summary = back_up_journal(&directory, (index, generation.as_deref()), &arguments.file)
         .with_context(|| format!("cannot back up the journal in {} to {name}", directory.display()))?;
     write_result(&format!("backed up {} to {name}\n", format_summary(&summary)))?;
@@ -56,12 +59,14 @@ pub fn run_backup(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 pub fn run_restore(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let directory = get_gateway_directory(&arguments.data_directory, arguments.find_restored_gateway()?);
+    let origin =
+        read_backup_origin(&arguments.file).with_context(|| format!("cannot restore {}", arguments.file.display()))?;
+    let directory = get_gateway_directory(&arguments.data_directory, arguments.find_restored_gateway(&origin)?);
     let describe_failure = || format!("cannot restore {} to {}", arguments.file.display(), directory.display());
     create_inherited_directory(&arguments.data_directory).with_context(describe_failure)?;
     let _lock = lock_directory(&arguments.data_directory).with_context(describe_failure)?;
     let (summary, kept_path) = restore_journal(&arguments.file, &directory).with_context(describe_failure)?;
-    let generation = match read_backup_origin(&arguments.file) {
+    let generation = match origin {
         BackupOrigin::Gateway(_, generation) => generation,
         BackupOrigin::LaterGateway | BackupOrigin::Unknown => None,
     };

@@ -33,14 +33,15 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     let given_secret = arguments.secret_file.as_deref().map(read_hexadecimal_key).transpose().context(advice)?;
     let (id_file, history_file) =
         (arguments.fleet_file.with_added_extension("id"), LayoutHistory::get_path(&arguments.fleet_file));
+    let stored_id = read_fleet_id(&id_file)?;
     // Only the fleet's first secret yields its ID, and this one may be a later one.
     ensure!(
-        !id_file.exists() || read_fleet_id(&id_file)?.is_some(),
+        stored_id.is_some() || !id_file.try_exists()?,
         "{} is damaged. Restore it, or move it away and give the fleet's first secret with --secret-file",
         id_file.display()
     );
     let stored_history = LayoutHistory::read_file(&history_file)?;
-    let is_change_unknown = stored_history.is_none() && (given_secret.is_some() || id_file.exists());
+    let is_change_unknown = stored_history.is_none() && (given_secret.is_some() || stored_id.is_some());
     let mut history = match stored_history {
         Some(history) => history,
         None if is_change_unknown => {
@@ -59,7 +60,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
         );
     }
     let secret = given_secret.map_or_else(|| read_or_create_secret(&secret_file), Ok)?;
-    let fleet_id = read_or_create_fleet_id(&id_file, &secret)?;
+    let fleet_id = stored_id.map_or_else(|| read_or_create_fleet_id(&id_file, &secret), Ok)?;
     let generation = history.compute_generation();
     for (host_index, path) in paths.iter().enumerate() {
         let mut keys = HostKeys::derive_for_host(&fleet, host_index, &secret)?;

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use gerrow_gateway::operators::{GroupTokens, Operator, Rights, TokenFile, fetch_group_tokens};
+use gerrow_gateway::operators::{GroupTokens, Operator, Rights, TokenFile, UnsyncedChange, fetch_group_tokens};
 use gerrow_law::Law;
 use gerrow_runtime::output::{write_required, write_result};
 use gerrow_runtime::print_warning;
@@ -36,7 +36,7 @@ enum Operation {
     },
     /// Remove an operator; a running gateway refuses the token at once
     #[command(
-        after_help = "Exit code 0: revoked. 2: nothing was changed. 3: the other replicas may still accept the token."
+        after_help = "Exit code 0: revoked. 2: nothing was changed. 3: the other replicas may still accept the token, or the change is not synced."
     )]
     Revoke {
         name: String,
@@ -81,7 +81,19 @@ fn find_service_account() -> Option<(u32, u32)> {
 }
 
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
-    match arguments.operation {
+    match run_operation(arguments.operation) {
+        Err(error) if error.is::<UnsyncedChange>() => {
+            print_warning!(
+                "unknown: {error:#}. A power cut may undo the change, and other replicas may lack it; check the disk"
+            );
+            Ok(ExitCode::from(UNKNOWN_EXIT_CODE))
+        }
+        result => result,
+    }
+}
+
+fn run_operation(operation: Operation) -> Result<ExitCode> {
+    match operation {
         Operation::Add { name, rights, file } => {
             let is_new_file = !file.token_file.exists();
             // The token is printed first: an operator whose token nobody has seen would be of no use.

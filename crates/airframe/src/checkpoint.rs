@@ -211,15 +211,12 @@ struct Page {
     checkpoint: Checkpoint,
 }
 
-/// Returns the newest valid slot, and whether the file is damaged. One that the disk can't read counts as damaged.
+/// Returns the newest valid slot, and whether the file is damaged.
 fn read_slots(path: &Path) -> anyhow::Result<(Option<Page>, bool)> {
     let describe_failure = || format!("cannot read {}", path.display());
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok((None, false)),
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-            return Err(error).with_context(describe_failure);
-        }
-        result => result.unwrap_or_default(),
+        result => result.with_context(describe_failure)?,
     };
     let (mut pages, mut is_damaged) = (Vec::new(), false);
     for page in bytes.chunks(SLOT_BYTES).filter(|page| page.iter().any(|&byte| byte != 0)) {
@@ -255,7 +252,11 @@ impl CheckpointFile {
     /// Returns the newest valid slot, and renames a damaged file. Fails only for a file of an unknown format version, or
     /// without read permission.
     pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
-        let (page, is_damaged) = read_slots(&self.path)?;
+        let is_disk_failure = |error: &io::Error| error.kind() != ErrorKind::PermissionDenied;
+        let (page, is_damaged) = match read_slots(&self.path) {
+            Err(error) if error.downcast_ref().is_some_and(is_disk_failure) => (None, true),
+            result => result?,
+        };
         if is_damaged {
             let (path, quarantine_path) = (self.path.display(), find_quarantine_path(&self.path));
             match fs::rename(&self.path, &quarantine_path) {

@@ -26,9 +26,25 @@ pub fn create_directory_durably(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the first path for which `format_path(1)`, `format_path(2)` and so on names no existing file.
+/// Returns `None` if `result` says that its path does not exist. Any other error proves no absence, and is passed on.
+pub fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the first path for which `format_path(1)`, `format_path(2)` and so on names no existing file. A path whose
+/// lookup fails is skipped, unless the directory seems to fail every lookup.
 pub fn find_unused_path(format_path: impl Fn(u64) -> PathBuf) -> PathBuf {
-    (1..u64::MAX).map(format_path).find(|path| fs::symlink_metadata(path).is_err()).expect("a directory is finite")
+    const MAX_ERROR_COUNT: usize = 16;
+    let mut error_count = 0;
+    let is_unused = |path: &PathBuf| {
+        let result = ignore_absence(fs::symlink_metadata(path));
+        error_count += usize::from(result.is_err());
+        matches!(result, Ok(None)) || error_count == MAX_ERROR_COUNT
+    };
+    (1..u64::MAX).map(format_path).find(is_unused).expect("a directory is finite")
 }
 
 /// Returns an unused path under which the damaged file `path` can be kept.

@@ -26,7 +26,7 @@ use gerrow_protocol::message::RecordRequest;
 use gerrow_protocol::node::LogReply;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::files::{create_directory_durably, find_quarantine_path};
+use crate::files::{create_directory_durably, find_quarantine_path, ignore_absence};
 use crate::log_reader::{ReadJob, start_reader};
 use crate::system::{get_realtime_priority, set_realtime_priority};
 
@@ -157,11 +157,12 @@ impl Storage {
         fs::read(directory.join(FILE_NAME)).map(|bytes| decode_file(&bytes).entries).unwrap_or_default()
     }
 
-    /// As [`Self::read_entries`], preceded by those of the segments.
-    pub fn iter_all_entries(directory: &Path) -> impl Iterator<Item = Vec<u8>> {
-        let segment_paths = list_segments(directory).unwrap_or_default().into_iter().map(|(_, path)| path);
+    /// As [`Self::read_entries`], preceded by those of the segments. Fails if a file can't be read.
+    pub fn iter_all_entries(directory: &Path) -> io::Result<impl Iterator<Item = Vec<u8>>> {
+        let segment_paths = list_segments(directory)?.into_iter().map(|(_, path)| path);
         let paths = segment_paths.chain([directory.join(FILE_NAME)]);
-        paths.flat_map(|path| fs::read(path).map(|bytes| decode_file(&bytes).entries).unwrap_or_default())
+        let files = paths.map(|path| Ok(ignore_absence(fs::read(path))?.map(|bytes| decode_file(&bytes).entries)));
+        Ok(files.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().flatten())
     }
 
     /// Returns whether the file in `directory` has been rotated.
@@ -664,7 +665,7 @@ mod tests {
 
         let (mut storage, entries) = Storage::open_directory(directory.path(), || {}).unwrap();
         assert_eq!((entries.len(), count_ancestors(&mut storage, &chain[39])), (11, 40));
-        assert_eq!(Storage::iter_all_entries(directory.path()).count(), 40);
+        assert_eq!(Storage::iter_all_entries(directory.path()).unwrap().count(), 40);
         fs::write(directory.path().join("entries.1"), "damaged").unwrap();
         assert_eq!(count_ancestors(&mut storage, &chain[39]), 31);
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use gerrow_gateway::{FleetId, apply_stored_entries, back_up_journal, count_journal_commands, merge_journals};
+use gerrow_runtime::files::{find_quarantine_path, ignore_absence};
 
 use super::transfer::{copy_directory, find_source_host};
 use super::{Store, find_journal_index};
@@ -22,11 +23,15 @@ pub(super) struct BuiltJournals {
     pub successions: Successions,
     /// What the sources should have had.
     pub missing: Vec<String>,
+    /// Whether a copy of a source counted as damaged, so that rows may be lost.
+    pub was_salvaged: bool,
 }
 
 /// A writable copy of an old gateway's directory, with its whole log applied.
 struct Journal {
     directory: PathBuf,
+    /// Exists once the copy has been salvaged.
+    quarantine_path: PathBuf,
     /// The number of commands of each aircraft that it has served.
     counts: BTreeMap<u32, u32>,
 }
@@ -57,7 +62,7 @@ fn copy_newest_journals(
 ) -> Result<BTreeMap<usize, Journal>> {
     let mut replicas = Vec::new();
     for source in sources {
-        for store in Store::list_present(source) {
+        for store in Store::list_present(source)? {
             let (Store::Gateway(index), path) = (store, store.get_path(source)) else { continue };
             match count_journal_commands(&path) {
                 Ok((counts, last_position)) => {
@@ -79,8 +84,9 @@ fn copy_newest_journals(
     let copy_journal = |path: &Path| {
         let directory = tempfile::tempdir_in(work_directory)?.keep();
         copy_directory(path, &directory)?;
+        let quarantine_path = find_quarantine_path(&directory.join("journal.sqlite"));
         apply_stored_entries(&directory)?;
-        anyhow::Ok(Journal { counts: count_journal_commands(&directory)?.0, directory })
+        anyhow::Ok(Journal { counts: count_journal_commands(&directory)?.0, directory, quarantine_path })
     };
     let describe_failure = |path: &Path| format!("cannot copy the journal in {}", path.display());
     newest_paths.map(|(index, path)| Ok((index, copy_journal(path).with_context(|| describe_failure(path))?))).collect()
@@ -130,6 +136,9 @@ pub(super) fn build_journals(
             built.stores.push(Store::Gateway(index));
         }
     }
+    for journal in journals.values() {
+        built.was_salvaged |= journal.quarantine_path.try_exists()?;
+    }
     Ok(built)
 }
 
@@ -158,7 +167,7 @@ pub(super) fn list_token_copies<'a>(
     old_fleet: Option<&Fleet>,
     host_directories: &'a [PathBuf],
     row_successions: &Successions,
-) -> BTreeSet<(&'a PathBuf, usize)> {
+) -> Result<BTreeSet<(&'a PathBuf, usize)>> {
     let mut successions = row_successions.clone();
     if let Some(old) = old_fleet {
         let common_aircraft = 0..old.aircraft_count.min(fleet.aircraft_count);
@@ -168,7 +177,7 @@ pub(super) fn list_token_copies<'a>(
     let last_old_index = old_fleet.map_or(usize::MAX, |old| find_journal_index(old, u32::MAX));
     let mut copies = BTreeSet::new();
     for directory in host_directories {
-        let mut old_indexes = list_gateway_indexes(directory).unwrap_or_default();
+        let mut old_indexes = ignore_absence(list_gateway_indexes(directory))?.unwrap_or_default();
         if let Some((old, host)) = old_fleet.and_then(|old| Some((old, find_source_host(old, directory)?))) {
             old_indexes
                 .extend((0..old.gateways.len()).filter(|&index| old.gateways[index].host_indexes.contains(&host)));
@@ -184,5 +193,5 @@ pub(super) fn list_token_copies<'a>(
             }
         }
     }
-    copies
+    Ok(copies)
 }

@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use gerrow_runtime::files::inherit_owner;
+use anyhow::Context;
+use gerrow_runtime::files::{ignore_absence, inherit_owner};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -64,9 +65,20 @@ impl Marker {
         (self.is_complete, self.is_moved_in) = (true, false);
     }
 
-    /// A damaged file counts as absent, so the directory's contents are checked again.
+    /// A damaged or unreadable file counts as absent, so a start checks the directory's contents again.
     pub fn read_file(directory: &Path) -> Option<Self> {
-        let marker: Self = toml::from_str(&fs::read_to_string(Self::get_path(directory)).ok()?).ok()?;
+        Self::try_read_file(directory).ok()?
+    }
+
+    /// As [`Self::read_file`], but fails on an I/O error.
+    pub fn try_read_file(directory: &Path) -> anyhow::Result<Option<Self>> {
+        let path = Self::get_path(directory);
+        let bytes = ignore_absence(fs::read(&path)).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(bytes.and_then(|bytes| Self::parse_bytes(&bytes)))
+    }
+
+    fn parse_bytes(bytes: &[u8]) -> Option<Self> {
+        let marker: Self = toml::from_slice(bytes).ok()?;
         match marker.version {
             1 => {
                 let is_restored = marker.generation.is_some() && marker.layout_id.is_none() && !marker.is_moved_in;
@@ -83,15 +95,15 @@ impl Marker {
 }
 
 /// Returns the generation for which the host in `directory` knows that no data is left to move. A backup keeps it.
-pub fn read_completed_generation(directory: &Path) -> Option<String> {
-    Marker::read_file(directory).filter(|marker| marker.is_complete)?.generation
+pub fn read_completed_generation(directory: &Path) -> anyhow::Result<Option<String>> {
+    Ok(Marker::try_read_file(directory)?.filter(|marker| marker.is_complete).and_then(|marker| marker.generation))
 }
 
 /// Marks a directory as restored if it was blank, with the `generation` that the backup has from [`read_completed_generation`].
 /// No other host may be left to say that its data is lost, and not yet to move.
 pub fn restore_completed_generation(directory: &Path, generation: Option<String>) -> anyhow::Result<()> {
-    let has_aircraft_data = Store::list_present(directory).iter().any(|store| matches!(store, Store::Aircraft(_)));
-    if Marker::read_file(directory).is_none() && !has_aircraft_data {
+    let has_aircraft_data = Store::list_present(directory)?.iter().any(|store| matches!(store, Store::Aircraft(_)));
+    if Marker::try_read_file(directory)?.is_none() && !has_aircraft_data {
         Marker { is_restored: true, is_complete: generation.is_some(), ..Marker::new(generation) }
             .write_file(directory)?;
         inherit_owner(&Marker::get_path(directory))?;

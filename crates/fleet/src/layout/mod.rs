@@ -11,10 +11,11 @@ mod marker;
 mod transfer;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use gerrow_record::{Manifest, Process, Topology};
+use gerrow_runtime::files::ignore_absence;
 
 pub use self::generation::Generation;
 pub(crate) use self::generation::{GenerationV4, Status};
@@ -23,7 +24,7 @@ pub(crate) use self::marker::Marker;
 pub use self::marker::{read_completed_generation, restore_completed_generation};
 pub use self::transfer::transfer_data;
 use crate::supervisor::{
-    get_data_root, get_gateway_directory, get_process_directory, list_aircraft_numbers, list_gateway_indexes,
+    get_data_root, get_gateway_directory, get_process_directory, list_aircraft_numbers, list_gateway_numbers,
 };
 use crate::{Fleet, ProcessId};
 
@@ -112,8 +113,10 @@ impl Store {
         retired_root.join(PathBuf::from_iter(self.get_path(Path::new("")).iter().skip(1)))
     }
 
-    pub fn has_files(self, directory: &Path) -> bool {
-        fs::read_dir(self.get_path(directory)).is_ok_and(|mut files| files.next().is_some())
+    pub fn has_files(self, directory: &Path) -> io::Result<bool> {
+        let path = self.get_path(directory);
+        let first_file = ignore_absence(fs::read_dir(&path).and_then(|mut files| files.next().transpose()));
+        Ok(first_file.map_err(|error| add_path(error, &path))?.flatten().is_some())
     }
 
     pub fn get_memory(self) -> Memory {
@@ -140,13 +143,29 @@ impl Store {
         [first, second, Process::AIRFRAME].map(|process| Self::Aircraft(ProcessId { aircraft, process }))
     }
 
-    /// Returns the copies that the host's `directory` holds.
-    pub fn list_present(directory: &Path) -> Vec<Self> {
-        let aircraft =
-            list_aircraft_numbers(directory).unwrap_or_default().into_iter().flat_map(Self::list_for_aircraft);
-        let gateways = list_gateway_indexes(directory).unwrap_or_default().into_iter().map(Self::Gateway);
-        aircraft.chain(gateways).filter(|store| store.has_files(directory)).collect()
+    /// Yields each copy that the host's `directory` holds, or the error of listing it.
+    fn iter_present(directory: &Path) -> io::Result<impl Iterator<Item = io::Result<Self>>> {
+        let aircraft = ignore_absence(list_aircraft_numbers(directory))?.unwrap_or_default();
+        let gateways = ignore_absence(list_gateway_numbers(directory))?.unwrap_or_default();
+        let stores =
+            aircraft.into_iter().flat_map(Self::list_for_aircraft).chain(gateways.into_iter().map(Self::Gateway));
+        Ok(stores
+            .filter_map(|store| store.has_files(directory).map(|has_files| has_files.then_some(store)).transpose()))
     }
+
+    /// Returns the copies that the host's `directory` holds.
+    pub fn list_present(directory: &Path) -> io::Result<Vec<Self>> {
+        Self::iter_present(directory)?.collect()
+    }
+
+    /// As [`Self::list_present`], for a starting host, which flies without an unreadable copy as it does without a lost one.
+    pub fn list_readable(directory: &Path) -> Vec<Self> {
+        Self::iter_present(directory).into_iter().flatten().flatten().collect()
+    }
+}
+
+fn add_path(error: io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 /// Returns where the host in `directory` keeps the copies that its `number`th change of the layout has made redundant.

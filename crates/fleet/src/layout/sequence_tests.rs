@@ -12,7 +12,7 @@ use rand::prelude::*;
 use tempfile::TempDir;
 
 use super::tests::{create_law, write_manifest};
-use super::transfer::{create_moved_marker, find_old_fleet};
+use super::transfer::{create_moved_marker, find_old_fleet, read_source_states};
 use super::*;
 use crate::supervisor::SupervisorConfig;
 use crate::supervisor::relocation::inspect_directory;
@@ -244,7 +244,11 @@ impl World {
         let gateway_index = self.random.random_range(0..self.fleet.gateways.len());
         let directory = self.get_directory(self.fleet.gateways[gateway_index].host_indexes[0]);
         let contents = read_contents(&Store::Gateway(gateway_index).get_path(&directory));
-        self.backups.push(Backup { gateway_index, generation: read_completed_generation(&directory), contents });
+        self.backups.push(Backup {
+            gateway_index,
+            generation: read_completed_generation(&directory).unwrap(),
+            contents,
+        });
         true
     }
 
@@ -257,7 +261,7 @@ impl World {
         self.trace += "move-data\n";
         let generation = self.keys.generation.clone().unwrap();
         let sources = Vec::from_iter(self.data_hosts.iter().map(|host| self.root.path().join(host)));
-        let (_, absent_hosts) = find_old_fleet(&self.history, &generation, &sources);
+        let (_, absent_hosts) = find_old_fleet(&self.history, &generation, &read_source_states(&sources).unwrap());
         let mut new_copies = Vec::new();
         let all_stores = (0..MAX_AIRCRAFT_COUNT).flat_map(Store::list_for_aircraft).chain([0, 1].map(Store::Gateway));
         for memory in Memory::ALL {

@@ -1,3 +1,5 @@
+use gerrow_gateway::FleetId;
+use gerrow_gateway::operators::{Operator, Rights, TokenFile};
 use gerrow_record::FlightKind;
 use tempfile::TempDir;
 
@@ -66,7 +68,7 @@ fn only_hosts_that_stored_a_log_or_a_journal_can_say_that_a_layout_never_flew() 
 fn renamed_host_that_stores_nothing_is_ready() {
     let fleet = parse_fleet(1, 0..12, ONE_GATEWAY);
     let directory = create_flown_directory(&fleet, 1);
-    assert!(Store::list_present(directory.path()).is_empty());
+    assert!(Store::list_present(directory.path()).unwrap().is_empty());
     assert!(inspect_directory(&create_config(&fleet, 1, &directory)).unwrap().status.is_ready);
 }
 
@@ -201,7 +203,7 @@ fn controller_that_changes_its_number_keeps_the_hosts_log() {
     assert!(inspection.status.is_ready && !inspection.must_wait);
     inspection.retire_surplus(&config).unwrap();
     let [new_log, old_log, _] = Store::list_for_aircraft(0);
-    assert_eq!(Store::list_present(directory.path()), [new_log]);
+    assert_eq!(Store::list_present(directory.path()).unwrap(), [new_log]);
     assert_eq!(fs::read_to_string(new_log.get_path(directory.path()).join("file")).unwrap(), format!("{old_log:?}"));
 }
 
@@ -395,7 +397,6 @@ fn files_of_the_previous_release_stay_valid() {
 
 #[test]
 fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
-    use gerrow_gateway::operators::{Operator, Rights, TokenFile};
     // Host 0 is a replica of gateway 0, of none, or of gateway 1.
     let [first, idle, second] = [("h0", "h6"), ("h5", "h6"), ("h5", "h0")].map(|(first, second)| {
         let tables =
@@ -405,6 +406,17 @@ fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
     let keep_files: fn(&Path) = |_| ();
     let delete_data = |directory: &Path| fs::remove_dir_all(directory.join("data")).unwrap();
     let delete_record = |directory: &Path| fs::remove_file(directory.join("gateways.toml")).unwrap();
+    let keep_manifest = |directory: &Path| {
+        fs::remove_dir_all(directory.join("data"))
+            .and_then(|()| fs::remove_file(directory.join("gateways.toml")))
+            .unwrap();
+        gerrow_gateway::operators::mark_as_replicated(&directory.join("tokens.json")).unwrap();
+    };
+    let keep_token_files = |directory: &Path| {
+        ["data", "record"].iter().try_for_each(|name| fs::remove_dir_all(directory.join(name))).unwrap();
+        fs::remove_file(directory.join("gateways.toml")).unwrap();
+        gerrow_gateway::operators::mark_as_replicated(&directory.join("tokens.json")).unwrap();
+    };
     let install_move = |directory: &Path| {
         let mut marker = Marker::read_file(directory).unwrap();
         (marker.is_moved_in, marker.layout_id) = (true, None);
@@ -428,6 +440,9 @@ fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
         ("its data is deleted", &[&first, &second], delete_data, 0),
         ("an earlier release ran the gateway", &[&first, &second], delete_record, 0),
         ("an earlier release left it", &[&first, &idle, &second], delete_record, 0),
+        ("it stays, with only an earlier release's manifest", &[&first, &first], keep_manifest, 1),
+        ("it changes, with only an earlier release's manifest", &[&first, &second], keep_manifest, 0),
+        ("it changes, with only an earlier release's token files", &[&first, &second], keep_token_files, 0),
     ] {
         let directory = create_flown_directory(fleets[0], 0);
         let (path, operator) =
@@ -544,7 +559,7 @@ fn empty_gateway_directory_gives_that_gateway_no_tokens() {
     let root = tempfile::tempdir().unwrap();
     let directories = [root.path().join("h1")];
     fs::create_dir_all(Store::Gateway(0).get_path(&directories[0])).unwrap();
-    let copies = gateway_transfer::list_token_copies(&fleet, Some(&fleet), &directories, &BTreeSet::new());
+    let copies = gateway_transfer::list_token_copies(&fleet, Some(&fleet), &directories, &BTreeSet::new()).unwrap();
     assert_eq!(copies, [(&directories[0], 1)].into());
 }
 
@@ -564,7 +579,6 @@ fn move_refuses_hosts_of_which_only_some_have_installed_an_earlier_one() {
 
 #[test]
 fn host_that_missed_a_move_carries_no_operator_into_the_gateway_with_its_old_index() {
-    use gerrow_gateway::operators::{Operator, Rights, TokenFile};
     let fleets = ["'h0', 'h1', 'h2'", "'h4', 'h5', 'h6'", "'h0', 'h5', 'h6'"]
         .map(|hosts| parse_fleet(1, 0..7, &format!("[[gateway]]\nhosts = [{hosts}]")));
     let directory = create_flown_directory(&fleets[0], 0);
@@ -577,5 +591,60 @@ fn host_that_missed_a_move_carries_no_operator_into_the_gateway_with_its_old_ind
         let inspection = inspect_directory(&config).unwrap();
         inspection.retire_tokens(&config).and_then(|()| inspection.marker.write_file(directory.path())).unwrap();
         assert_eq!(TokenFile::read_file(&path).unwrap().unwrap().iter_operators().count(), expected_count);
+    }
+}
+
+/// Admits the host of `config`, and returns the number of operators in its token file.
+fn count_admitted_operators(config: &SupervisorConfig) -> usize {
+    inspect_directory(config).unwrap().retire_tokens(config).unwrap();
+    TokenFile::read_file(&config.directory.join("tokens.json")).unwrap().unwrap().iter_operators().count()
+}
+
+fn add_operator(directory: &TempDir) {
+    let operator = Operator { name: "day".into(), rights: Rights::View };
+    TokenFile::update_file(&directory.path().join("tokens.json"), |tokens| tokens.add_operator(operator)).unwrap();
+}
+
+#[test]
+fn host_carries_its_operators_into_another_fleet_only_with_adopted_data() {
+    for is_adopted in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = create_config(&parse_fleet(1, 0..1, ONE_GATEWAY), 0, &directory);
+        add_operator(&directory);
+        config.keys.fleet_id = Some(FleetId(1));
+        assert_eq!(count_admitted_operators(&config), 1);
+        config.keys.fleet_id = Some(FleetId(2));
+        if is_adopted {
+            fs::create_dir(directory.path().join("data")).unwrap();
+            crate::identity::write_fleet_id(&directory.path().join("data/fleet.id"), FleetId(1)).unwrap();
+            crate::supervisor::adopt_directory(&config).unwrap();
+        }
+        assert_eq!(count_admitted_operators(&config), usize::from(is_adopted));
+    }
+}
+
+/// An expected failure (journal/bug-419-unrecorded-machine-revives-revoked-token.md).
+#[test]
+#[should_panic(expected = "the operators of gateway 0 are retired")]
+fn token_file_that_is_all_that_remains_of_an_earlier_releases_single_gateway_is_retired() {
+    let [old_fleet, new_fleet] = [["h0", "h1"], ["h1", "h0"]].map(|[first, second]| {
+        parse_fleet(2, 0..2, &format!("[[gateway]]\nhost = '{first}'\n[[gateway]]\nhost = '{second}'"))
+    });
+    let directory = create_flown_directory(&old_fleet, 0);
+    add_operator(&directory);
+    ["data", "record"].iter().try_for_each(|name| fs::remove_dir_all(directory.path().join(name))).unwrap();
+    let operator_count = count_admitted_operators(&create_config(&new_fleet, 0, &directory));
+    assert_eq!(operator_count, 0, "the operators of gateway 0 are retired");
+}
+
+#[test]
+fn unreadable_directory_or_marker_is_not_taken_for_an_absent_one() {
+    for name in ["data/aircraft-0/airframe", "data/layout.toml"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(name);
+        // Every access to a link to itself fails with ELOOP, also for root.
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
+        let error = restore_completed_generation(directory.path(), None).unwrap_err().to_string();
+        assert!(error.contains(name), "{error}");
     }
 }

@@ -11,10 +11,11 @@ use gerrow_airframe::{CheckpointOwner, merge_checkpoints, read_checkpoint_rank};
 use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile, mark_as_replicated};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::Process;
-use gerrow_runtime::Storage;
+use gerrow_runtime::files::ignore_absence;
+use gerrow_runtime::{Storage, print_warning};
 
 use super::gateway_transfer::{build_journals, list_token_copies};
-use super::{Generation, LayoutHistory, Marker, Store, format_list, get_retired_root};
+use super::{Generation, LayoutHistory, Marker, Store, add_path, format_list, get_retired_root};
 use crate::identity::{read_fleet_id, write_fleet_id};
 use crate::supervisor::{get_data_root, get_id_path, list_aircraft_numbers, lock_directory};
 use crate::{Fleet, ProcessId};
@@ -27,6 +28,21 @@ struct Transfer<'a> {
     copies: Vec<(PathBuf, usize, Store)>,
     /// What the sources should have had.
     missing: Vec<String>,
+}
+
+/// What an old host's directory says about its layout.
+pub(super) struct SourceState<'a> {
+    directory: &'a Path,
+    marker: Option<Marker>,
+    has_data: bool,
+}
+
+pub(super) fn read_source_states(sources: &[PathBuf]) -> Result<Vec<SourceState<'_>>> {
+    let states = sources.iter().map(|directory| {
+        let (marker, stores) = (Marker::try_read_file(directory)?, Store::list_present(directory)?);
+        Ok(SourceState { directory, marker, has_data: !stores.is_empty() })
+    });
+    states.collect()
 }
 
 /// Writes `output_directory/HOST/data` for each host of `fleet_file`. Each subdirectory of `input_directory` is the data
@@ -57,7 +73,8 @@ pub fn transfer_data(
         ensure!(stored_id == fleet_id, "{} belongs to fleet {stored_id}; expected {fleet_id}", source.display());
     }
     let generation = history.compute_generation();
-    let outdated_sources = list_outdated_sources(&history, &generation, &sources);
+    let states = read_source_states(&sources).with_context(describe_failure)?;
+    let outdated_sources = list_outdated_sources(&history, &generation, &states);
     ensure!(
         allows_missing || outdated_sources.is_empty(),
         "the output of an earlier move is installed on some hosts, but not in {}, so the input may lack what was to move \
@@ -65,7 +82,7 @@ pub fn transfer_data(
          neither is left, add --allow-missing",
         format_list(&outdated_sources)
     );
-    let (old_fleet, absent_hosts) = find_old_fleet(&history, &generation, &sources);
+    let (old_fleet, absent_hosts) = find_old_fleet(&history, &generation, &states);
     let missing = absent_hosts.iter().map(|host| format!("{host}/data")).collect();
     let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), missing };
     let aircraft_numbers = transfer.sources.iter().map(|source| list_aircraft_numbers(source));
@@ -76,8 +93,16 @@ pub fn transfer_data(
         std::path::absolute(output_directory)?.parent().context("--output-directory has no parent")?.to_owned();
     let create_directory =
         || tempfile::tempdir_in(&parent).with_context(|| format!("cannot write to {}", parent.display()));
-    let (work_directory, output) = (create_directory()?, create_directory()?);
-    let journals = build_journals(&fleet, old_fleet.as_ref(), &transfer.sources, fleet_id, work_directory.path())?;
+    let (mut work_directory, output) = (create_directory()?, create_directory()?);
+    let build_in_directory =
+        |path: &Path| build_journals(&fleet, old_fleet.as_ref(), &transfer.sources, fleet_id, path);
+    let mut journals = build_in_directory(work_directory.path())?;
+    if journals.was_salvaged {
+        // SQLite reports a failed read as damage. Only a source's own damage recurs in a new copy.
+        print_warning!("Copying the journals again, in case only the copy was damaged.");
+        work_directory = create_directory()?;
+        journals = build_in_directory(work_directory.path())?;
+    }
     for &store in &journals.stores {
         transfer.add_copies(&store.get_path(work_directory.path()), store);
     }
@@ -100,11 +125,11 @@ pub fn transfer_data(
         copy_directory(source, &destination).with_context(|| format!("cannot copy {}", source.display()))?;
         if let Store::Aircraft(ProcessId { aircraft, process: Process::AIRFRAME }) = *store {
             let owner = CheckpointOwner { fleet_id: Some(fleet_id.0), aircraft };
-            merge_checkpoints(&destination, &transfer.list_copies(*store), owner)
+            merge_checkpoints(&destination, &transfer.list_copies(*store)?, owner)
                 .with_context(|| format!("cannot merge the checkpoints of aircraft {aircraft}"))?;
         }
     }
-    for (source, host_index) in list_token_copies(&fleet, old_fleet.as_ref(), &host_directories, &journals.successions)
+    for (source, host_index) in list_token_copies(&fleet, old_fleet.as_ref(), &host_directories, &journals.successions)?
     {
         if let Some(tokens) = TokenFile::read_file(&source.join(TOKEN_FILE_NAME))? {
             TokenFile::update_file(&output.path().join(&fleet.hosts[host_index]).join(TOKEN_FILE_NAME), |merged| {
@@ -128,20 +153,20 @@ pub fn transfer_data(
 }
 
 /// Returns the sources whose data is from before a move that others have installed, and that is not known to be complete.
-fn list_outdated_sources(history: &LayoutHistory, generation: &Generation, sources: &[PathBuf]) -> Vec<String> {
-    let find_index = |source: &Path, is_eligible: fn(&Marker) -> bool| {
-        generation.find_layout(&Marker::read_file(source).filter(is_eligible)?)
+fn list_outdated_sources(history: &LayoutHistory, generation: &Generation, sources: &[SourceState]) -> Vec<String> {
+    let find_index = |source: &SourceState, is_eligible: fn(&&Marker) -> bool| {
+        generation.find_layout(source.marker.as_ref().filter(is_eligible)?)
     };
     let find_last_index = |is_eligible| sources.iter().filter_map(|source| find_index(source, is_eligible)).max();
     let moved_index = find_last_index(|marker| marker.is_moved_in);
     let is_incomplete = find_last_index(|marker| marker.is_complete) < moved_index;
-    let is_outdated = |source: &&PathBuf| {
+    let is_outdated = |source: &&SourceState| {
         is_incomplete
-            && moved_index.is_some_and(|index| find_source_host(&history.get_fleet(index), source).is_some())
+            && moved_index.is_some_and(|index| find_source_host(&history.get_fleet(index), source.directory).is_some())
             && find_index(source, |marker| marker.is_moved_in) < moved_index
-            && !Store::list_present(source).is_empty()
+            && source.has_data
     };
-    sources.iter().filter(is_outdated).map(|source| source.display().to_string()).collect()
+    sources.iter().filter(is_outdated).map(|source| source.directory.display().to_string()).collect()
 }
 
 pub(super) fn create_moved_marker(generation: &Generation) -> Marker {
@@ -159,24 +184,25 @@ pub(super) fn find_source_host(fleet: &Fleet, directory: &Path) -> Option<usize>
 pub(super) fn find_old_fleet(
     history: &LayoutHistory,
     generation: &Generation,
-    sources: &[PathBuf],
+    sources: &[SourceState],
 ) -> (Option<Fleet>, BTreeSet<String>) {
     let current_index = generation.layouts.len() - 1;
-    let find_index = |source: &PathBuf| {
-        let marker = Marker::read_file(source)?;
+    let find_index = |source: &SourceState| {
+        let marker = source.marker.as_ref()?;
         // A host may have started under the current layout while others refused to.
         let is_arranged = marker.is_complete || marker.is_moved_in;
-        generation.find_layout(&marker).filter(|&index| index < current_index || is_arranged)
+        generation.find_layout(marker).filter(|&index| index < current_index || is_arranged)
     };
     let old_index = sources.iter().filter_map(find_index).max().or((current_index > 0).then_some(0));
     let Some(old_index) = old_index else { return (None, BTreeSet::new()) };
-    let used_sources = Vec::from_iter(sources.iter().filter(|source| !Store::list_present(source).is_empty()));
+    let used_sources = Vec::from_iter(sources.iter().filter(|source| source.has_data).map(|source| source.directory));
     // A later layout has not flown if one of its hosts still has earlier data.
     let may_have_flown = |fleet: &Fleet| used_sources.iter().all(|source| find_source_host(fleet, source).is_none());
     let later_fleets = (old_index + 1..current_index).map(|index| history.get_fleet(index)).filter(may_have_flown);
     let mut absent_hosts = BTreeSet::new();
     for fleet in later_fleets.chain([history.get_fleet(old_index)]) {
-        let present = BTreeSet::from_iter(sources.iter().filter_map(|source| find_source_host(&fleet, source)));
+        let present =
+            BTreeSet::from_iter(sources.iter().filter_map(|source| find_source_host(&fleet, source.directory)));
         let absent = (0..fleet.hosts.len()).filter(|index| !present.contains(index));
         absent_hosts.extend(absent.map(|index| fleet.hosts[index].clone()));
     }
@@ -185,16 +211,26 @@ pub(super) fn find_old_fleet(
 
 fn list_directories(input_directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(input_directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.is_dir());
     paths.sort();
-    Ok(paths)
+    select_directories(paths)
+}
+
+fn is_directory(path: &Path) -> io::Result<bool> {
+    Ok(ignore_absence(fs::metadata(path)).map_err(|error| add_path(error, path))?.is_some_and(|file| file.is_dir()))
+}
+
+fn select_directories(paths: Vec<PathBuf>) -> io::Result<Vec<PathBuf>> {
+    paths
+        .into_iter()
+        .filter_map(|path| is_directory(&path).map(|is_kept| is_kept.then_some(path)).transpose())
+        .collect()
 }
 
 fn list_sources(host_directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
     let mut sources = Vec::new();
     for path in host_directories {
         if get_data_root(path).try_exists()? {
-            // The readers of the logs and the checkpoints would take an unreadable file for an empty one.
+            // An unreadable journal would count as lost data.
             visit_files(&get_data_root(path), &mut |file| File::open(file).map(drop))?;
             sources.push(path.clone());
         }
@@ -203,8 +239,8 @@ fn list_sources(host_directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
 }
 
 fn visit_files(path: &Path, visit_file: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
-    let add_path = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-    if path.is_dir() {
+    let add_path = |error| add_path(error, path);
+    if is_directory(path)? {
         fs::read_dir(path).map_err(add_path)?.try_for_each(|entry| visit_files(&entry?.path(), visit_file))
     } else {
         visit_file(path).map_err(add_path)
@@ -220,29 +256,48 @@ pub(super) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()
 }
 
 /// Returns the key by which the more complete of two controllers' logs is the greater.
-fn compute_log_rank(directory: &Path) -> impl Ord + use<> {
-    let entries = Storage::iter_all_entries(directory);
+fn compute_log_rank(directory: &Path) -> Result<impl Ord + use<>> {
+    let entries = read_log_entries(directory)?;
     let records = Vec::from_iter(entries.filter_map(|bytes| Some(decode_stored_entry(&bytes)?.to_record())));
     let discrete_commands =
         records.iter().filter(|record| record.get_spec().is_some() && record.get_actuator() != Process::SURFACES);
     let discrete_count = BTreeSet::from_iter(discrete_commands.map(|record| record.compute_mark())).len();
-    (discrete_count, records.iter().map(|record| record.sequence).max())
+    Ok((discrete_count, records.iter().map(|record| record.sequence).max()))
+}
+
+fn read_log_entries(directory: &Path) -> Result<impl Iterator<Item = Vec<u8>>> {
+    Storage::iter_all_entries(directory).with_context(|| format!("cannot read the log in {}", directory.display()))
+}
+
+/// Returns `paths` in ascending order of rank. Equal ones keep their order.
+fn sort_by_rank<Rank: Ord>(paths: Vec<PathBuf>, compute_rank: impl Fn(&Path) -> Result<Rank>) -> Result<Vec<PathBuf>> {
+    let mut ranked = paths.into_iter().map(|path| Ok((compute_rank(&path)?, path))).collect::<Result<Vec<_>>>()?;
+    ranked.sort_by(|first, second| first.0.cmp(&second.0));
+    Ok(ranked.into_iter().map(|(_, path)| path).collect())
 }
 
 impl Transfer<'_> {
-    fn list_copies(&self, store: Store) -> Vec<PathBuf> {
-        self.sources.iter().filter(|source| store.has_files(source)).map(|source| store.get_path(source)).collect()
+    fn list_copies(&self, store: Store) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for source in &self.sources {
+            paths.extend(store.has_files(source)?.then(|| store.get_path(source)));
+        }
+        Ok(paths)
     }
 
     /// Includes the empty ones, and those that a host has retired at a start that other hosts refused.
-    fn list_logs(&self, store: Store) -> Vec<PathBuf> {
+    fn list_logs(&self, store: Store) -> io::Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         for source in &self.sources {
-            let retired_paths = (1..).map(|number| get_retired_root(source, number)).take_while(|root| root.exists());
-            paths.extend(retired_paths.map(|root| store.get_retired_path(&root)).chain([store.get_path(source)]));
+            for root in (1..).map(|number| get_retired_root(source, number)) {
+                if !is_directory(&root)? {
+                    break;
+                }
+                paths.push(store.get_retired_path(&root));
+            }
+            paths.push(store.get_path(source));
         }
-        paths.retain(|path| path.is_dir());
-        paths
+        select_directories(paths)
     }
 
     fn add_copies(&mut self, source: &Path, store: Store) {
@@ -252,24 +307,24 @@ impl Transfer<'_> {
 
     fn plan_aircraft(&mut self, aircraft: u32) -> Result<()> {
         let [first_log, second_log, checkpoint] = Store::list_for_aircraft(aircraft);
-        let mut logs = [first_log, second_log].map(|store| self.list_logs(store)).concat();
-        logs.sort_by_cached_key(|path| Reverse(compute_log_rank(path)));
+        let logs = [self.list_logs(first_log)?, self.list_logs(second_log)?].concat();
+        let logs = sort_by_rank(logs, |path| compute_log_rank(path).map(Reverse))?;
         if logs.len() < Process::CONTROLLERS.len() && aircraft < self.fleet.aircraft_count {
             self.missing.push(format!("a controller's log of aircraft {aircraft}"));
         }
         for (source, store) in logs.iter().cycle().zip([first_log, second_log]) {
             self.add_copies(source, store);
         }
-        let ranked = self.list_copies(checkpoint).into_iter().map(|path| Ok((read_checkpoint_rank(&path)?, path)));
-        if let Some((_, source)) = ranked.collect::<Result<Vec<_>>>()?.into_iter().max() {
+        if let Some(source) = sort_by_rank(self.list_copies(checkpoint)?, read_checkpoint_rank)?.pop() {
             self.add_copies(&source, checkpoint);
         }
         // Earlier releases stored setpoints in the lanes' logs, and commands, which a controller now reads, in the others.
         for process in self.fleet.topology.iter_onboard().filter(|process| process.is_actuator()) {
             let store = Store::Aircraft(ProcessId { aircraft, process });
             let reader = if process.get_lane().is_some() { store } else { first_log };
-            let logs = self.list_copies(store).into_iter();
-            if let Some(source) = logs.max_by_key(|path| Storage::read_entries(path).len()) {
+            if let Some(source) =
+                sort_by_rank(self.list_copies(store)?, |path| Ok(read_log_entries(path)?.count()))?.pop()
+            {
                 self.copies.push((source, reader.list_hosts(self.fleet).pop_first().unwrap_or(0), store));
             }
         }

@@ -101,6 +101,10 @@ pub(crate) fn list_aircraft_numbers(directory: &Path) -> io::Result<Vec<u32>> {
     list_numbers(directory, AIRCRAFT_DIRECTORY_PREFIX)
 }
 
+pub(crate) fn list_gateway_numbers(directory: &Path) -> io::Result<Vec<usize>> {
+    list_numbers(directory, GATEWAY_DIRECTORY_PREFIX)
+}
+
 /// Returns the data directory of the fleet file's gateway `index` under the supervisor of `directory`.
 pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
     directory.join(DATA_DIRECTORY_NAME).join(format!("{GATEWAY_DIRECTORY_PREFIX}{index}"))
@@ -109,8 +113,10 @@ pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
 /// Returns the indexes of the gateways that have run under the supervisor of `directory`, in ascending order.
 /// An empty directory, which a failed `gerrow restore` leaves, is not listed.
 pub fn list_gateway_indexes(directory: &Path) -> io::Result<Vec<usize>> {
-    let mut indexes = list_numbers(directory, GATEWAY_DIRECTORY_PREFIX)?;
-    indexes.retain(|&index| Store::Gateway(index).has_files(directory));
+    let mut indexes = Vec::new();
+    for index in list_gateway_numbers(directory)? {
+        indexes.extend(Store::Gateway(index).has_files(directory)?.then_some(index));
+    }
     Ok(indexes)
 }
 

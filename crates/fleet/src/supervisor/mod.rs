@@ -55,7 +55,9 @@ use self::collector::{Collector, Source};
 pub use self::config::{
     SupervisorConfig, get_gateway_directory, list_gateway_directories, list_gateway_indexes, lock_directory,
 };
-pub(crate) use self::config::{get_data_root, get_id_path, get_process_directory, list_aircraft_numbers};
+pub(crate) use self::config::{
+    get_data_root, get_id_path, get_process_directory, list_aircraft_numbers, list_gateway_numbers,
+};
 pub use self::hang::Hang;
 use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;

@@ -15,6 +15,7 @@ use gerrow_runtime::files::{
 };
 
 use super::log::log_warning;
+use super::token_retirement::adopt_record;
 use super::{SupervisorConfig, get_id_path, list_aircraft_numbers, lock_directory};
 use crate::ProcessId;
 use crate::identity::{read_fleet_id, write_fleet_id};
@@ -98,7 +99,8 @@ pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
     for directory in list_journal_directories(config) {
         adopt_journal(&directory, id).with_context(|| format!("cannot adopt {}", directory.display()))?;
     }
-    if read_fleet_id(&get_id_path(&config.directory))?.is_some() {
+    if let Some(old_id) = read_fleet_id(&get_id_path(&config.directory))? {
+        adopt_record(&config.directory, old_id, id)?;
         fs::remove_file(get_id_path(&config.directory))?;
     }
     create_inherited_directory(&config.get_data_root())?;

@@ -81,7 +81,7 @@ pub fn admit_host(
 /// Fails, having written nothing, if data has to move first.
 pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection> {
     let SupervisorConfig { fleet, host_index, directory, keys, .. } = config;
-    let (stored_marker, stores) = (Marker::read_file(directory), Store::list_present(directory));
+    let (stored_marker, stores) = (Marker::read_file(directory), Store::list_readable(directory));
     let generation = keys.generation.as_ref();
     let old_marker = stored_marker.clone().unwrap_or_else(|| Marker::new(None));
     let layouts = generation.map_or(&[][..], |generation| &generation.layouts);
@@ -150,7 +150,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
     let has_store = |id: ProcessId| match id.process {
         Process::GATEWAY => stores.contains(&Store::Gateway(fleet.get_gateway_index(id.aircraft))),
         process if Process::CONTROLLERS.contains(&process) => {
-            Store::list_for_aircraft(id.aircraft)[..2].iter().any(|log| log.has_files(directory))
+            Store::list_for_aircraft(id.aircraft)[..2].iter().any(|log| stores.contains(log))
         }
         Process::AIRFRAME => config.has_user_drivers || stores.contains(&Store::Aircraft(id)),
         _ => true,
@@ -277,7 +277,7 @@ impl Inspection {
             let is_blank_log = |log: &Store| {
                 log.get_memory() == Memory::Log
                     && log.list_hosts(fleet).contains(host_index)
-                    && !log.has_files(directory)
+                    && matches!(log.has_files(directory), Ok(false))
             };
             let successor = match (store, store.get_memory()) {
                 (Store::Aircraft(id), Memory::Log) => {

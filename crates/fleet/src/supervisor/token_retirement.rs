@@ -8,19 +8,23 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile};
-use gerrow_runtime::files::find_unused_path;
+use gerrow_gateway::FleetId;
+use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile, is_marked_as_replicated};
+use gerrow_record::Manifest;
+use gerrow_runtime::files::{find_unused_path, inherit_owner};
 use serde::{Deserialize, Serialize};
 
 use super::log::log_warning;
 use super::{SupervisorConfig, list_gateway_indexes};
 use crate::keys::replace_file;
-use crate::layout::{Store, get_retired_root};
+use crate::layout::{Memory, Store, get_retired_root};
 
 /// The gateways of the host's last start. A host that has never run one has no such file.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct LastGateways {
     indexes: BTreeSet<usize>,
+    /// `None` with a key file that is older than fleet IDs.
+    fleet_id: Option<String>,
 }
 
 fn get_record_path(directory: &Path) -> PathBuf {
@@ -31,17 +35,41 @@ fn read_record(directory: &Path) -> Option<LastGateways> {
     toml::from_str(&fs::read_to_string(get_record_path(directory)).ok()?).ok()
 }
 
-/// Earlier releases wrote no record, so their journals stand in for it.
-fn find_last_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorConfig) -> Option<BTreeSet<usize>> {
-    read_record(directory).map(|record| record.indexes).or_else(|| {
-        let indexes = BTreeSet::from_iter(list_gateway_indexes(directory).ok()?);
-        let has_journal = |root: PathBuf| {
-            (0..fleet.gateways.len()).any(|index| Store::Gateway(index).get_retired_path(&root).exists())
-        };
-        let mut retired_roots =
-            (1..).map(|number| get_retired_root(directory, number)).take_while(|root| root.exists());
-        (!indexes.is_empty() || retired_roots.any(has_journal)).then_some(indexes)
-    })
+fn write_record(directory: &Path, record: &LastGateways) -> Result<()> {
+    replace_file(&get_record_path(directory), toml::to_string(record)?.as_bytes())
+}
+
+/// Returns `None` for a host that has never run a gateway. Earlier releases wrote no record, so their other files stand in.
+fn find_last_indexes(config: &SupervisorConfig) -> Option<BTreeSet<usize>> {
+    (read_record(&config.directory).map(|record| record.indexes))
+        .or_else(|| find_journal_indexes(config))
+        .or_else(|| find_manifest_indexes(config))
+        .or_else(|| is_marked_as_replicated(&config.directory.join(TOKEN_FILE_NAME)).then(BTreeSet::new))
+}
+
+fn find_journal_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorConfig) -> Option<BTreeSet<usize>> {
+    let indexes = BTreeSet::from_iter(list_gateway_indexes(directory).ok()?);
+    let has_journal =
+        |root: PathBuf| (0..fleet.gateways.len()).any(|index| Store::Gateway(index).get_retired_path(&root).exists());
+    let mut retired_roots = (1..).map(|number| get_retired_root(directory, number)).take_while(|root| root.exists());
+    (!indexes.is_empty() || retired_roots.any(has_journal)).then_some(indexes)
+}
+
+/// Returns the current gateways of the aircraft whose gateway the host ran in its last recorded flight.
+fn find_manifest_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorConfig) -> Option<BTreeSet<usize>> {
+    let manifest = Manifest::read_file(directory).ok()?;
+    let was_served = |&aircraft: &u32| {
+        Memory::Journal.list_recorded_hosts(&manifest, aircraft).contains(&(manifest.host_index as usize))
+    };
+    let served_aircraft = Vec::from_iter((0..manifest.aircraft_count).filter(was_served));
+    let remaining_aircraft = served_aircraft.iter().filter(|&&aircraft| aircraft < fleet.aircraft_count);
+    (!served_aircraft.is_empty())
+        .then(|| remaining_aircraft.map(|&aircraft| fleet.get_gateway_index(aircraft)).collect())
+}
+
+fn is_from_other_fleet(config: &SupervisorConfig) -> bool {
+    let last_id = read_record(&config.directory).and_then(|record| record.fleet_id);
+    last_id.zip(config.keys.fleet_id).is_some_and(|(last_id, own_id)| last_id != own_id.to_string())
 }
 
 fn list_own_indexes(SupervisorConfig { fleet, host_index, .. }: &SupervisorConfig) -> BTreeSet<usize> {
@@ -55,10 +83,8 @@ pub(super) fn retire_foreign_operators(
     known_indexes: Option<BTreeSet<usize>>,
 ) -> Result<()> {
     let (own_indexes, gateways) = (list_own_indexes(config), &config.fleet.gateways);
-    if known_indexes
-        .or_else(|| find_last_indexes(config))
-        .is_none_or(|last_indexes| !last_indexes.is_disjoint(&own_indexes))
-    {
+    let last_indexes = known_indexes.or_else(|| find_last_indexes(config));
+    if !is_from_other_fleet(config) && last_indexes.is_none_or(|indexes| !indexes.is_disjoint(&own_indexes)) {
         return Ok(());
     }
     for index in own_indexes {
@@ -94,10 +120,20 @@ fn retire_operators(path: &Path) -> Result<()> {
 }
 
 pub(super) fn record_gateways(config: &SupervisorConfig) -> Result<()> {
-    let record = LastGateways { indexes: list_own_indexes(config) };
+    let record =
+        LastGateways { indexes: list_own_indexes(config), fleet_id: config.keys.fleet_id.map(|id| id.to_string()) };
     let has_never_run_gateway = record.indexes.is_empty() && find_last_indexes(config).is_none();
     if has_never_run_gateway || read_record(&config.directory).as_ref() == Some(&record) {
         return Ok(());
     }
-    replace_file(&get_record_path(&config.directory), toml::to_string(&record)?.as_bytes())
+    write_record(&config.directory, &record)
+}
+
+/// Keeps the operators of a host whose data passes from the fleet `old_id` to `new_id`.
+pub(super) fn adopt_record(directory: &Path, old_id: FleetId, new_id: FleetId) -> Result<()> {
+    if let Some(record) = read_record(directory).filter(|record| record.fleet_id == Some(old_id.to_string())) {
+        write_record(directory, &LastGateways { fleet_id: Some(new_id.to_string()), ..record })?;
+        inherit_owner(&get_record_path(directory))?;
+    }
+    Ok(())
 }

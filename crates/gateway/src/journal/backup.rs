@@ -14,7 +14,7 @@ use tempfile::NamedTempFile;
 
 use super::checksum::encode_row;
 use super::migration::{find_old_decoder, verify_old_file};
-use super::owner::{find_fleet_id, open_without_writing};
+use super::owner::{find_fleet_id, has_table, is_io_failure, open_without_writing};
 use super::rebuild::{MARKER_FILE_NAME, add_suffix, move_database};
 use super::schema::{VERSION, read_version};
 use super::verification::verify_journal;
@@ -26,6 +26,7 @@ use super::{FILE_NAME, FleetId, open_connection, query_rows};
 const GATEWAY_INDEX_ROW: i64 = 3;
 
 const COPY_PREFIX: &str = ".tmp";
+const DAMAGED_BACKUP_MESSAGE: &str = "the file is not an intact journal";
 
 pub struct BackupSummary {
     /// `None` for a journal that is older than fleet IDs.
@@ -48,7 +49,8 @@ fn verify_copy(path: &Path) -> Result<BackupSummary> {
         version => verify_old_file(&connection, version)?,
     }
     let command_count: i64 = connection.query_one("SELECT count(*) FROM commands", [], |row| row.get(0))?;
-    Ok(BackupSummary { fleet_id: find_fleet_id(&connection).ok().flatten(), command_count: command_count as u64 })
+    let fleet_id = if has_table(&connection, "replica_state")? { find_fleet_id(&connection)? } else { None };
+    Ok(BackupSummary { fleet_id, command_count: command_count as u64 })
 }
 
 /// Copies a database that no process has open, and creates or changes no file beside it.
@@ -114,16 +116,27 @@ pub enum BackupOrigin {
     Unknown,
 }
 
-/// An unreadable backup has an unknown origin; [`restore_journal`] reports the cause.
-pub fn read_backup_origin(backup_path: &Path) -> BackupOrigin {
-    let Ok(connection) = open_without_writing(backup_path) else { return BackupOrigin::Unknown };
-    let indexes = query_rows(&connection, "SELECT entry FROM replica_state WHERE number = ?", [GATEWAY_INDEX_ROW]);
-    let first_aircraft = connection.query_one("SELECT min(aircraft) FROM chain_records", [], |row| row.get(0));
-    match (indexes.unwrap_or_default().pop(), first_aircraft) {
-        (Some((index, generation)), _) => BackupOrigin::Gateway(index, generation),
-        (None, Ok(1..=u32::MAX)) => BackupOrigin::LaterGateway,
-        (None, _) => BackupOrigin::Unknown,
-    }
+/// Older versions lack the tables that tell it.
+pub fn read_backup_origin(backup_path: &Path) -> Result<BackupOrigin> {
+    File::open(backup_path)?;
+    let read_origin = || {
+        let connection = open_without_writing(backup_path)?;
+        let selection = "SELECT entry FROM replica_state WHERE number = ?";
+        if has_table(&connection, "replica_state")?
+            && let Some((index, generation)) = query_rows(&connection, selection, [GATEWAY_INDEX_ROW])?.pop()
+        {
+            return Ok(BackupOrigin::Gateway(index, generation));
+        }
+        let is_later = has_table(&connection, "chain_records")?
+            && connection.query_one("SELECT ifnull(min(aircraft), 0) > 0 FROM chain_records", [], |row| row.get(0))?;
+        Ok(if is_later { BackupOrigin::LaterGateway } else { BackupOrigin::Unknown })
+    };
+    read_origin().map_err(|error| describe_damage(error, DAMAGED_BACKUP_MESSAGE))
+}
+
+/// Adds `message` to `error`, unless that is from a failed system call.
+fn describe_damage(error: anyhow::Error, message: &'static str) -> anyhow::Error {
+    if is_io_failure(&error) { error } else { error.context(message) }
 }
 
 /// Writes a verified copy of the journal to the new file `backup_path`. `origin` is as in [`BackupOrigin::Gateway`].
@@ -138,7 +151,7 @@ pub fn back_up_journal(
     let output_directory = backup_path.parent().context("the output path names no file")?;
     let copy = copy_journal(data_directory, output_directory)?;
     store_origin(copy.path(), Some(origin))?;
-    let summary = verify_copy(copy.path()).context("the journal is damaged")?;
+    let summary = verify_copy(copy.path()).map_err(|error| describe_damage(error, "the journal is damaged"))?;
     copy.persist_noclobber(&backup_path)?;
     File::open(output_directory)?.sync_all()?;
     Ok(summary)
@@ -196,7 +209,7 @@ pub fn restore_journal(backup_path: &Path, data_directory: &Path) -> Result<(Bac
         store_origin(copy.path(), None)?;
         anyhow::Ok((verify_copy(copy.path())?, copy))
     };
-    let (summary, copy) = read_backup().context("the file is not an intact journal")?;
+    let (summary, copy) = read_backup().map_err(|error| describe_damage(error, DAMAGED_BACKUP_MESSAGE))?;
     let path = data_directory.join(FILE_NAME);
     let stored_id = open_without_writing(&path).and_then(|connection| find_fleet_id(&connection)).ok().flatten();
     if let Some((backup_id, stored_id)) = summary.fleet_id.zip(stored_id) {

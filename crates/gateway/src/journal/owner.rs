@@ -8,9 +8,9 @@ use std::{fmt, fs};
 use anyhow::{Result, bail, ensure};
 use gerrow_protocol::keys::{KeyRing, SignatureBytes};
 use gerrow_protocol::message::SignedCommand;
-use gerrow_runtime::files::inherit_owner;
+use gerrow_runtime::files::{ignore_absence, inherit_owner};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 use serde::{Deserialize, Serialize};
 
 use super::checksum::{decode_row, encode_row};
@@ -102,17 +102,32 @@ pub fn count_journal_commands(data_directory: &Path) -> Result<(BTreeMap<u32, u3
     let mut counts: BTreeMap<u32, u32> =
         statement.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?.collect::<Result<_, _>>()?;
     // An aircraft without a command can have chains and events. Older versions lack these tables.
-    for table in
-        ["chain_records", "events"].into_iter().filter(|&table| connection.table_exists(None, table) == Ok(true))
-    {
+    for table in ["chain_records", "events"] {
+        if !has_table(&connection, table)? {
+            continue;
+        }
         for aircraft in
             connection.prepare(&format!("SELECT DISTINCT aircraft FROM {table}"))?.query_map([], |row| row.get(0))?
         {
             counts.entry(aircraft?).or_default();
         }
     }
-    let log = read_log(&connection).unwrap_or_default();
+    let log = match read_log(&connection) {
+        Err(error) if is_io_failure(&error) => return Err(error),
+        result => result.unwrap_or_default(),
+    };
     Ok((counts, log.entries.last().map_or(log.applied, LogPosition::from)))
+}
+
+pub(super) fn has_table(connection: &Connection, name: &str) -> Result<bool> {
+    Ok(connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = ?")?.exists([name])?)
+}
+
+/// Returns whether `error` is from a failed system call, and so says nothing about a file's contents.
+pub(super) fn is_io_failure(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    error.is::<std::io::Error>()
+        || matches!(code, Some(ErrorCode::DiskFull | ErrorCode::SystemIoFailure | ErrorCode::CannotOpen))
 }
 
 /// An ordinary read-only connection creates the `-wal` file and writes the `-shm` file.
@@ -121,7 +136,8 @@ pub fn open_without_writing(path: &Path) -> Result<Connection> {
     name.push("-wal");
     // `immutable` ignores a write-ahead log. In exclusive mode the log's index is in memory, and `unix-none` lets a
     // read-only file have that mode.
-    let parameter = if Path::new(&name).is_file() { "vfs=unix-none" } else { "immutable=1" };
+    let has_log = ignore_absence(fs::metadata(&name))?.is_some_and(|log| log.is_file());
+    let parameter = if has_log { "vfs=unix-none" } else { "immutable=1" };
     let escaped_path: String = path.as_os_str().as_encoded_bytes().iter().map(|byte| format!("%{byte:02x}")).collect();
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
     let connection = Connection::open_with_flags(format!("file:{escaped_path}?{parameter}"), flags)?;

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use gerrow_runtime::files::{describe_denied_access, find_quarantine_path, find_unused_path};
+use gerrow_runtime::files::{describe_denied_access, find_quarantine_path, find_unused_path, ignore_absence};
 use gerrow_runtime::print_warning;
 use rusqlite::Connection;
 
@@ -78,8 +78,8 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
         build_file(&new_path, |connection| load_rows(connection, [], None))?;
     }
     // SQLite too discards a write-ahead log that has no database.
-    for obsolete_path in [marker_path, add_suffix(&path, "-wal")].into_iter().filter(|path| path.exists()) {
-        fs::remove_file(obsolete_path)?;
+    for obsolete_path in [marker_path, add_suffix(&path, "-wal")] {
+        ignore_absence(fs::remove_file(obsolete_path))?;
     }
     fs::rename(new_path, &path)?;
     File::open(data_directory)?.sync_all()?;
@@ -92,25 +92,24 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
 /// The write-ahead log has both names while the database is renamed, so no interruption separates the two.
 pub fn move_database(path: &Path, kept_path: &Path) -> Result<()> {
     let directory = File::open(path.parent().context("the database has no directory")?)?;
-    let remove_files = |paths: &[PathBuf]| paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_file);
     let [log_path, kept_log_path] = [path, kept_path].map(|path| add_suffix(path, "-wal"));
     if path.try_exists()? {
         // An interrupted move may have left this link.
-        remove_files(std::slice::from_ref(&kept_log_path))?;
-        if log_path.is_dir() {
-            fs::rename(&log_path, kept_log_path)?;
-        } else if log_path.exists() {
-            fs::hard_link(&log_path, kept_log_path)?;
+        ignore_absence(fs::remove_file(&kept_log_path))?;
+        match ignore_absence(fs::metadata(&log_path))? {
+            Some(log) if log.is_dir() => fs::rename(&log_path, kept_log_path)?,
+            Some(_) => fs::hard_link(&log_path, kept_log_path)?,
+            None => {}
         }
         directory.sync_all()?;
         fs::rename(path, kept_path)?;
         directory.sync_all()?;
     }
     let index_path = add_suffix(path, "-shm");
-    if index_path.exists() {
+    if index_path.try_exists()? {
         fs::rename(index_path, add_suffix(kept_path, "-shm"))?;
     }
-    remove_files(&[log_path])?;
+    ignore_absence(fs::remove_file(log_path))?;
     Ok(directory.sync_all()?)
 }
 

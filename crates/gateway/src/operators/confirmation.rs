@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use gerrow_runtime::files::ignore_absence;
 use gerrow_runtime::print_warning;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
@@ -66,6 +67,11 @@ pub fn mark_as_replicated(path: &Path) -> io::Result<()> {
     File::create_new(get_marker_path(&resolve_path(path)?)).map(drop)
 }
 
+/// Returns whether a replica has used the token file `path`, or `gerrow move-data` has written it for one.
+pub fn is_marked_as_replicated(path: &Path) -> bool {
+    resolve_path(path).is_ok_and(|path| get_marker_path(&path).exists())
+}
+
 /// An empty file, which tells that the token file was created or used by a release that would have marked it as replicated.
 pub(super) fn get_tracking_marker_path(resolved_path: &Path) -> PathBuf {
     resolved_path.with_added_extension("tracked")
@@ -109,8 +115,8 @@ pub(super) fn start_listener(authenticator: Arc<Authenticator>, gateway: Gateway
 
 /// Has each gateway of this machine merge the token file `path`. Fails if a replica may use the file and doesn't confirm.
 pub fn fetch_group_tokens(path: &Path) -> Result<GroupTokens> {
-    let Ok(path) = resolve_path(path) else { return Ok(GroupTokens::NoGateway) };
-    let owner = fs::metadata(&path).ok().map(|file| file.uid());
+    let Some(path) = ignore_absence(resolve_path(path))? else { return Ok(GroupTokens::NoGateway) };
+    let owner = ignore_absence(fs::metadata(&path))?.map(|file| file.uid());
     let mut replies = Vec::new();
     for stream in list_addresses(&path)?.iter().filter_map(|address| UnixStream::connect_addr(address).ok()) {
         // Any user can bind the address, and the reply is written to the file.

@@ -10,12 +10,13 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, io};
 
 use anyhow::{Context, Result, ensure};
 use gerrow_record::CommandAction;
+use gerrow_runtime::files::ignore_absence;
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -23,7 +24,7 @@ use utoipa::ToSchema;
 
 use crate::api::ApiError;
 pub(crate) use authenticator::{Authenticator, VALUE_KEY, describe_missing_token};
-pub use confirmation::{GroupTokens, fetch_group_tokens, mark_as_replicated};
+pub use confirmation::{GroupTokens, fetch_group_tokens, is_marked_as_replicated, mark_as_replicated};
 
 const TOKEN_FILE_VERSION: u32 = 1;
 
@@ -106,6 +107,16 @@ impl Default for TokenFile {
     }
 }
 
+/// The context of an error of [`TokenFile::update_file`] that follows the replacement of the file.
+#[derive(Debug)]
+pub struct UnsyncedChange(PathBuf);
+
+impl fmt::Display for UnsyncedChange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} has the change, but its directory cannot be synced", self.0.display())
+    }
+}
+
 /// A token file as it is written.
 #[derive(Serialize)]
 struct StoredTokens<'a> {
@@ -164,12 +175,13 @@ impl TokenFile {
     pub fn update_file<T>(path: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let describe_failure = || format!("cannot write the token file {}", path.display());
         // A symbolic link keeps pointing at the file that the gateway reads.
-        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path)).with_context(describe_failure)?;
+        let resolved_path = ignore_absence(fs::canonicalize(path)).with_context(describe_failure)?;
+        let path = resolved_path.map_or_else(|| std::path::absolute(path), Ok).with_context(describe_failure)?;
         let parent = path.parent().with_context(describe_failure)?;
         let create_file = || {
             let file = NamedTempFile::new_in(parent)?;
             if rustix::process::geteuid().is_root() {
-                let owner = fs::metadata(&path).or_else(|_| fs::metadata(parent))?;
+                let owner = ignore_absence(fs::metadata(&path))?.map_or_else(|| fs::metadata(parent), Ok)?;
                 fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
             }
             io::Result::Ok(file)
@@ -192,10 +204,10 @@ impl TokenFile {
             let stored = StoredTokens { tokens: &tokens, checksum: tokens.compute_checksum() };
             file.write_all((serde_json::to_string_pretty(&stored)? + "\n").as_bytes())?;
             file.as_file().sync_all()?;
-            file.persist(&path)?;
-            File::open(parent)?.sync_all()
+            io::Result::Ok(file.persist(&path)?)
         };
         write_file().with_context(describe_failure)?;
+        File::open(parent).and_then(|directory| directory.sync_all()).context(UnsyncedChange(path))?;
         Ok(result)
     }
 

@@ -159,9 +159,9 @@ fn backup_names_its_gateway() {
     writer.commit_writes(&[create_transition(7, &spec, CommandState::Executed, 1)]).unwrap();
     let path = source.path().join("backup");
     back_up_journal(source.path(), (2, None), &path).unwrap();
-    assert_eq!(read_backup_origin(&path), BackupOrigin::Gateway(2, None));
+    assert_eq!(read_backup_origin(&path).unwrap(), BackupOrigin::Gateway(2, None));
     restore_journal(&path, target.path()).unwrap();
-    assert_eq!(read_backup_origin(&target.path().join(FILE_NAME)), BackupOrigin::LaterGateway);
+    assert_eq!(read_backup_origin(&target.path().join(FILE_NAME)).unwrap(), BackupOrigin::LaterGateway);
 }
 
 #[test]
