@@ -67,6 +67,8 @@ VARIANTS = {
     "third_host_drops_ground_replica": ["--lost-disk"],
     "undated_first_attempt_with_paused_controllers": ["--fuel"],
     "token_check_livelock": ["--stalled-disk"],
+    "tool_ignores_io_error": ["--backup", "--restore", "--keygen", "--revoke"],
+    "unrecorded_machine_revives_revoked_token": ["--upgrade"],
     "upgrade_forgets_evicted_release": ["--empty-disk"],
     "upgraded_refusals_become_unknown": ["--at-upgrade"],
 }
