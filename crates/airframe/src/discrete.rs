@@ -280,14 +280,14 @@ impl DiscreteDevices {
 }
 
 impl DiscreteMemory {
-    /// Ends the unconfirmed effect without an outcome: its status is `Unknown` from now on.
+    /// Ends the unconfirmed effect without an outcome: its status is `Unknown` from now on. `effect_count` excludes it, since
+    /// [`Self::adopt_effects`] takes each number that the physics has received for an effect.
     pub fn forget_effect(&mut self) {
-        let Some(last) = self.executions.back().copied() else { return };
-        if let Some(sequence) = self.remove_effect() {
-            let owner = self.devices.iter().find(|(_, device)| device.executed_through == sequence);
-            self.executions
-                .extend(owner.map(|(&actuator, _)| Execution { result: ExecutionResult::Unknown(actuator), ..last }));
-        }
+        let Some(&last) = self.effects_before.and(self.executions.back()) else { return };
+        self.withdraw_effect();
+        let owner = self.devices.iter().find(|(_, device)| device.executed_through == last.sequence);
+        self.executions
+            .extend(owner.map(|(&actuator, _)| Execution { result: ExecutionResult::Unknown(actuator), ..last }));
     }
 
     /// Removes the unconfirmed execution, whose effect the physics may have counted, and returns its sequence number.
@@ -351,7 +351,7 @@ impl DiscreteMemory {
             self.count_releases(*adopted, other).max(other.count_releases(other_adopted, self));
         (adopted.release_count, adopted.later_release) = (adopted_count, later_release);
         self.effects = Discretes {
-            effect_count: self.effects.effect_count.max(other.effects.effect_count),
+            effect_count: self.effects.effect_count.max(other.get_confirmed_effects().effect_count),
             release_count,
             is_fuel_cut: if is_valve_older { other.get_confirmed_effects() } else { self.effects }.is_fuel_cut,
         };
@@ -381,13 +381,8 @@ impl DiscreteMemory {
         if self.effects_before.is_some() {
             return false;
         }
-        // A forgotten effect is in `effect_count`, and not in the levels.
-        let last_started = self.devices.values().map(|device| device.executed_through).max().unwrap_or_default();
-        let outcomes = self.executions.iter().filter(|execution| !execution.is_unknown());
-        let last_listed = outcomes.map(|execution| execution.sequence).max().unwrap_or_default();
-        let known_count = self.effects.effect_count.saturating_sub((last_started > last_listed).into());
-        let lost_count = applied.effect_count.saturating_sub(known_count + u64::from(has_last_failed));
         let release_count = applied.release_count.saturating_sub(self.effects.release_count);
+        let lost_count = applied.effect_count.saturating_sub(self.effects.effect_count + u64::from(has_last_failed));
         self.effects.effect_count = self.effects.effect_count.max(applied.effect_count);
         if release_count > 0 {
             self.effects.release_count = applied.release_count;

@@ -601,7 +601,10 @@ impl RealTimeAirframe {
             let failure = self.devices.memory.remove_effect().map(|sequence| Event::EffectFailed { sequence });
             actions.extend(failure.map(AirframeAction::Record));
         } else if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
+            // The server repeats this number in `failed_effect`.
+            let effect_count = self.devices.memory.effects.effect_count;
             self.devices.memory.forget_effect();
+            self.devices.memory.effects.effect_count = effect_count;
         } else if self.effect_deadline_ns == INHERITED_DEADLINE_NS {
             actions.extend(self.devices.memory.describe_inherited_effect().map(AirframeAction::Record));
         }

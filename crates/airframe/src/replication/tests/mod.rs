@@ -311,6 +311,62 @@ fn p2_late_replicas_add_each_effect_once_after_power_cuts_and_stale_starts() {
     });
 }
 
+#[test]
+fn p2_replica_restores_its_effects_after_several_restarts_and_lost_requests() {
+    run_seeds(96, |seed| {
+        let mut flight = start_flight(seed, TWO_HOSTS_ONE_LANE);
+        flight.world.has_applied_effects = true;
+        flight.world.back_up_disks();
+        for _ in 0..flight.world.random.random_range(1..3) {
+            let action = *ACTIONS.choose(&mut flight.world.random).unwrap();
+            flight.execute_command(action);
+        }
+        if flight.world.random.random_bool(0.7) {
+            flight.world.physics.restart_server();
+        }
+        restart_hosts(&mut flight, Restart::StaleDisk, &[]);
+        for _ in 0..4 {
+            if flight.is_idle() && flight.world.random.random_bool(0.5) {
+                flight.world.physics_loss = flight.world.random.random_bool(0.8).into();
+                let action = *ACTIONS.choose(&mut flight.world.random).unwrap();
+                flight.execute_command(action);
+                flight.world.physics_loss = 0.0;
+            }
+            if flight.world.random.random_bool(0.7) {
+                flight.world.shut_down_host(AIRFRAME_HOST);
+            }
+            let replica_hosts: &[usize] = if flight.world.random.random_bool(0.2) { &[1] } else { &[] };
+            restart_hosts(&mut flight, Restart::KeptDisk, replica_hosts);
+        }
+        flight.world.start_hosts();
+        flight.advance_time(500);
+    });
+}
+
+#[test]
+fn p2_effect_that_the_physics_never_received_hides_no_acknowledged_fuel_cut() {
+    for (action, replica_hosts) in
+        [ReleaseCargo, CutFuelValve].into_iter().flat_map(|action| [(action, &[][..]), (action, &[1])])
+    {
+        let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
+        (flight.has_setpoints, flight.world.has_applied_effects) = (false, true);
+        flight.world.back_up_disks();
+        assert!(matches!(flight.execute_command(CutFuelValve), Executed { .. }));
+        flight.world.physics.restart_server();
+        restart_hosts(&mut flight, Restart::StaleDisk, &[]);
+        flight.world.physics_loss = 1.0;
+        flight.execute_command(action);
+        flight.world.physics_loss = 0.0;
+        for replica_hosts in [&[], replica_hosts] {
+            flight.world.shut_down_host(AIRFRAME_HOST);
+            restart_hosts(&mut flight, Restart::KeptDisk, replica_hosts);
+        }
+        flight.world.start_hosts();
+        flight.advance_time(500);
+        assert!(flight.world.physics.is_fuel_cut, "{action:?}, replica_hosts = {replica_hosts:?}");
+    }
+}
+
 /// Returns before the airframe has the reply with the failure, so that the next fault can precede that.
 fn restart_physics_or_fail_effect(flight: &mut Flight) {
     if flight.world.random.random_bool(0.3) {
