@@ -12,6 +12,7 @@ mod determinism;
 mod discrete;
 mod discrete_driver;
 mod external;
+mod last_output;
 mod link;
 mod link_drivers;
 mod local_replica;

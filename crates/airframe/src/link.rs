@@ -17,6 +17,7 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, SLOT_BYTES};
+use crate::last_output::LastOutput;
 use crate::mailbox::{Encoding, Mailbox};
 use crate::signals::{Controls, FieldMapping, Quantities, UnknownField};
 
@@ -26,7 +27,8 @@ const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
 /// Holds the expiry and the quantities.
 type QuantitiesMailbox<'a> = Mailbox<'a, 64>;
 type ReportMailbox<'a> = Mailbox<'a, 1744>;
-pub(crate) type CheckpointMailbox<'a> = Mailbox<'a, SLOT_BYTES>;
+type CheckpointMailbox<'a> = Mailbox<'a, SLOT_BYTES>;
+type LastOutputMailbox<'a> = Mailbox<'a, 224>;
 type RequestMailbox<'a> = Mailbox<'a, 240>;
 type OutputEncoding = Encoding<192>;
 
@@ -41,7 +43,7 @@ const LANE_WORD_COUNT: usize =
 // The index of each part's first word, after the quantities.
 const REPORT_INDEX: usize = QuantitiesMailbox::WORD_COUNT;
 const CHECKPOINT_INDEX: usize = REPORT_INDEX + ReportMailbox::WORD_COUNT;
-const HOST_STOP_INDEX: usize = CHECKPOINT_INDEX + CheckpointMailbox::WORD_COUNT;
+const HOST_STOP_INDEX: usize = CHECKPOINT_INDEX + CheckpointMemory::WORD_COUNT;
 const LANES_INDEX: usize = HOST_STOP_INDEX + 1;
 
 /// The size of a link's memory.
@@ -125,11 +127,15 @@ impl AirframeLink {
 
     /// The supervisor keeps the link while the device process restarts, so the next start finds this without a disk.
     pub(crate) fn write_checkpoint(&self, checkpoint: &Checkpoint) {
-        (Mailbox(&self.memory[CHECKPOINT_INDEX..]) as CheckpointMailbox).write_value(checkpoint);
+        CheckpointMemory(&self.memory[CHECKPOINT_INDEX..]).write_checkpoint(checkpoint);
+    }
+
+    pub(crate) fn write_last_output(&self, output: &LastOutput) {
+        CheckpointMemory(&self.memory[CHECKPOINT_INDEX..]).write_last_output(output);
     }
 
     pub(crate) fn read_checkpoint(&self) -> Option<Checkpoint> {
-        (Mailbox(&self.memory[CHECKPOINT_INDEX..]) as CheckpointMailbox).read_value()
+        CheckpointMemory(&self.memory[CHECKPOINT_INDEX..]).read_checkpoint()
     }
 
     /// Tells the device process that no process of this host will outlive it. `memory` is that of a link.
@@ -187,6 +193,33 @@ impl AirframeLink {
     }
 }
 
+/// A checkpoint, and the surface's last output since then.
+pub(crate) struct CheckpointMemory<'a>(pub &'a [AtomicU64]);
+
+impl CheckpointMemory<'_> {
+    pub const WORD_COUNT: usize = CheckpointMailbox::WORD_COUNT + LastOutputMailbox::WORD_COUNT;
+
+    pub fn write_checkpoint(&self, checkpoint: &Checkpoint) {
+        (Mailbox(self.0) as CheckpointMailbox).write_value(checkpoint);
+    }
+
+    pub fn write_last_output(&self, output: &LastOutput) {
+        self.get_output_mailbox().write_value(output);
+    }
+
+    pub fn read_checkpoint(&self) -> Option<Checkpoint> {
+        let mut checkpoint = (Mailbox(self.0) as CheckpointMailbox).read_value()?;
+        if let Some(output) = self.get_output_mailbox().read_value::<LastOutput>() {
+            output.update_checkpoint(&mut checkpoint);
+        }
+        Some(checkpoint)
+    }
+
+    fn get_output_mailbox(&self) -> LastOutputMailbox<'_> {
+        Mailbox(&self.0[CheckpointMailbox::WORD_COUNT..])
+    }
+}
+
 /// A lane's ring of outputs, and its latest request. Repeated requests thus can't overrun the outputs.
 struct LaneWords<'a> {
     write_count: &'a AtomicU64,
@@ -216,6 +249,7 @@ pub(crate) mod tests {
     use gerrow_record::{Digest, Frame, Sequence};
 
     use super::*;
+    use crate::checkpoint::Version;
 
     const MAX_MARK: Mark = Mark { sequence: Sequence(u64::MAX), digest: Digest([7; 16]) };
 
@@ -283,6 +317,21 @@ pub(crate) mod tests {
         link.write_checkpoint(&Checkpoint { surface: Some(memory.clone()), ..initial });
         assert_eq!((link.take_request(2, &mut 0), link.take_report(&mut 0)), (Some(request), Some(report)));
         assert_eq!(link.read_checkpoint().unwrap().surface, Some(memory));
+    }
+
+    #[test]
+    fn largest_last_output_updates_only_the_checkpoint_with_its_version_and_revision() {
+        let (link, memory) = (create_link(), create_largest_memory());
+        let version = Version { generation: u64::MAX, number: u64::MAX, boot: u64::MAX };
+        link.write_last_output(&LastOutput::from_memory(&memory, version).unwrap());
+        for (version, revision, is_updated) in
+            [(version, u64::MAX, true), (version, 0, false), (Version::default(), u64::MAX, false)]
+        {
+            let stored = SurfaceMemory { revision, epoch: Epoch(0), summary: None, missed_count: 0, ..memory.clone() };
+            let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
+            link.write_checkpoint(&Checkpoint { version, surface: Some(stored.clone()), ..initial });
+            assert_eq!(&link.read_checkpoint().unwrap().surface.unwrap(), if is_updated { &memory } else { &stored });
+        }
     }
 
     #[test]

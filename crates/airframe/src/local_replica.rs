@@ -13,13 +13,13 @@ use rustix::fs::OFlags;
 use rustix::process::geteuid;
 
 use crate::checkpoint::Checkpoint;
-use crate::link::CheckpointMailbox;
-use crate::mailbox::Mailbox;
+use crate::last_output::LastOutput;
+use crate::link::CheckpointMemory;
 use crate::real_time::UNSAVED_STEP_COUNT;
 
 /// The version of the checkpoint file in which the encoding of [`Checkpoint`] last changed.
 const FORMAT_VERSION: u8 = 6;
-const FILE_BYTES: usize = 8 * CheckpointMailbox::WORD_COUNT;
+const FILE_BYTES: usize = 8 * CheckpointMemory::WORD_COUNT;
 
 pub(crate) struct LocalReplica {
     pub session: u32,
@@ -39,13 +39,17 @@ impl LocalReplica {
 
     /// Returns the last checkpoint of the previous start, if `stored` lacks only the writes that a kill can drop.
     pub fn read_successor(&self, stored: &Checkpoint) -> Option<Checkpoint> {
-        (Mailbox(&self.memory) as CheckpointMailbox).read_value().filter(|last: &Checkpoint| {
-            last.get_rank() >= stored.get_rank() && last.step <= stored.step + UNSAVED_STEP_COUNT
-        })
+        CheckpointMemory(&self.memory)
+            .read_checkpoint()
+            .filter(|last| last.get_rank() >= stored.get_rank() && last.step <= stored.step + UNSAVED_STEP_COUNT)
     }
 
     pub fn write_checkpoint(&self, checkpoint: &Checkpoint) {
-        (Mailbox(&self.memory) as CheckpointMailbox).write_value(checkpoint);
+        CheckpointMemory(&self.memory).write_checkpoint(checkpoint);
+    }
+
+    pub fn write_last_output(&self, output: &LastOutput) {
+        CheckpointMemory(&self.memory).write_last_output(output);
     }
 
     pub fn remove_file(self) {

@@ -281,6 +281,10 @@ impl ServedAircraft {
                 AirframeAction::RequestPhysics(request) => io.send_physics_request(&request),
                 AirframeAction::Reply(actuator, reply) => io.send_reply(self.number, actuator, reply),
                 AirframeAction::Store { checkpoint, is_synced, .. } => self.store_checkpoint(checkpoint, is_synced, io),
+                AirframeAction::StoreLastOutput(output) => {
+                    self.local_replica.iter().for_each(|replica| replica.write_last_output(&output));
+                    self.link.write_last_output(&output);
+                }
                 AirframeAction::RequestReplica(host_index, request) => {
                     if matches!(request, ReplicaRequest::Write { is_awaited: true, .. }) {
                         io.mark_urgent(&[host_index]);

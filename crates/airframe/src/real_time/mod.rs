@@ -9,7 +9,7 @@ use gerrow_law::LawDescription;
 use gerrow_law::driver::{
     DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, SAFE_STATE_MISSED_FRAMES,
 };
-use gerrow_law::surface::{Surface, SurfaceReport};
+use gerrow_law::surface::{Surface, SurfaceMemory, SurfaceReport};
 use gerrow_record::{CommandAction, Event, FRAME_NS, Frame, Process, ProcessSet, Sequence};
 
 use crate::checkpoint::{Checkpoint, Version};
@@ -17,6 +17,7 @@ use crate::discrete::{AdoptedEffects, DiscreteDevices, DiscreteMemory};
 use crate::external::{
     ExternalPhysics, MAX_STEP, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines,
 };
+use crate::last_output::LastOutput;
 use crate::model::Model;
 use crate::network::LaneMessage;
 use crate::noise::NoiseStream;
@@ -63,6 +64,8 @@ pub(crate) enum AirframeAction {
         is_synced: bool,
         replication: Replication,
     },
+    /// Write it beside the last checkpoint, where a restart of this process finds it, and not to the disk.
+    StoreLastOutput(LastOutput),
     RequestReplica(usize, ReplicaRequest),
     WarnOfPhysicsTimeout,
     WarnOfStaleStart,
@@ -306,6 +309,10 @@ impl RealTimeAirframe {
             }
         }
         self.handle_surface_changes(actions);
+    }
+
+    pub fn get_surface_memory(&self) -> &SurfaceMemory {
+        self.surface.get_memory()
     }
 
     pub fn observe_wall_clock(&mut self, unix_time_us: u64) {

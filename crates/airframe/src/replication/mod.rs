@@ -21,6 +21,7 @@ pub(crate) use self::replica::{Replica, ReplicaReply, ReplicaRequest};
 use self::writer::ReplicaWriter;
 use crate::checkpoint::{Checkpoint, Version};
 use crate::external::{ExternalPhysics, PhysicsReply};
+use crate::last_output::LastOutput;
 use crate::network::LaneMessage;
 use crate::real_time::{AirframeAction, DeviceTime, RealTimeAirframe, Replication};
 use crate::recovery::{LocalCopies, Recovery};
@@ -137,6 +138,7 @@ impl ReplicatedAirframe {
             }
         }
         if !self.is_stalled() {
+            let last_frame = self.get_last_output().map(|output| output.summary.frame);
             let mut messages = std::mem::take(&mut self.lane_messages);
             // The lanes' backlogs are merged by frame. Requests come last, since a fence voids the outputs before it.
             messages.make_contiguous().sort_by_key(|(_, message)| match message {
@@ -152,11 +154,18 @@ impl ReplicatedAirframe {
                 airframe.observe_wall_clock(unix_time_us);
             });
             self.lane_messages = messages;
+            let new_output = self.get_last_output().filter(|output| Some(output.summary.frame) != last_frame);
+            actions.extend(new_output.map(AirframeAction::StoreLastOutput));
         }
         if !self.is_stalled() {
             self.call_airframe(time, actions, |airframe, actions| airframe.poll_timers(time, actions));
         }
         self.send_requests(time, actions);
+    }
+
+    fn get_last_output(&self) -> Option<LastOutput> {
+        let State::Running(airframe) = &self.state else { return None };
+        LastOutput::from_memory(airframe.get_surface_memory(), self.version)
     }
 
     /// An airframe at a barrier drops the request, which its actuator repeats.

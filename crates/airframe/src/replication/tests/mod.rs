@@ -346,7 +346,7 @@ fn p2_replica_restores_its_effects_after_several_restarts_and_lost_requests() {
 #[test]
 fn p2_effect_that_the_physics_never_received_hides_no_acknowledged_fuel_cut() {
     for (action, replica_hosts) in
-        [ReleaseCargo, CutFuelValve].into_iter().flat_map(|action| [(action, &[][..]), (action, &[1])])
+        [ReleaseCargo, CutFuelValve, RestartEngine].into_iter().flat_map(|action| [(action, &[][..]), (action, &[1])])
     {
         let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
         (flight.has_setpoints, flight.world.has_applied_effects) = (false, true);
@@ -591,6 +591,31 @@ fn stalled_disks_delay_an_outcome_and_neither_an_output_nor_an_effect() {
         flight.advance_time(500);
         assert!(matches!(flight.outcomes[..], [(_, Executed { .. })]));
     }
+}
+
+fn check_missed_count_after_restart(restart: Restart) {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    flight.has_setpoints = false;
+    // The last checkpoint is then 0.9 s old.
+    flight.advance_time(1700);
+    flight.world.stop_host(AIRFRAME_HOST, restart);
+    flight.advance_time(200);
+    flight.world.start_hosts();
+    flight.advance_time(500);
+    let missed_count = flight.report.unwrap().missed_count;
+    assert!((10..=12).contains(&missed_count), "missed_count is {missed_count} after an outage of 10 frames");
+}
+
+#[test]
+fn killed_surface_counts_no_applied_frame_as_missed() {
+    check_missed_count_after_restart(Restart::Process);
+}
+
+/// An expected failure: see journal/bug-393-power-cut-inflates-missed-count.md.
+#[test]
+#[should_panic = "missed_count is"]
+fn surface_counts_no_applied_frame_as_missed_after_a_power_cut() {
+    check_missed_count_after_restart(Restart::KeptDisk);
 }
 
 fn check_frames_after_wall_clock_step(restart: Restart) {

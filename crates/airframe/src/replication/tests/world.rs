@@ -254,6 +254,9 @@ impl World {
                     host.shared = Some(*checkpoint.clone());
                     host.writes.extend((!checkpoint.is_tentative).then_some((*checkpoint, is_synced)));
                 }
+                AirframeAction::StoreLastOutput(output) => {
+                    output.update_checkpoint(self.hosts.get_mut(&AIRFRAME_HOST).unwrap().shared.as_mut().unwrap());
+                }
                 AirframeAction::RequestReplica(index, request) => {
                     if matches!(request, ReplicaRequest::Write { .. }) {
                         self.checker.merged_copies.extend(self.checker.received_copies.remove(&index).flatten());
