@@ -20,4 +20,6 @@ The airframe keeps the acknowledged valve and the lower total, since a higher on
 
 The seeded test's checker accepts the valve of a copy whose boot never gave its levels to the current model. Seed 2757 is outside that exception, and still fails; the default run has 96 seeds.
 
+**It is not a regression of bugs 370 to 372.** Both tests below fail with the same messages on the source of e265c804, with the level checker off.
+
 **Expected failures.** `p2_valve_keeps_its_level_after_two_stale_starts_from_different_histories` and `p2_release_that_a_late_replica_has_adopted_is_added_to_those_of_an_earlier_boot`.

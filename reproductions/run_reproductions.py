@@ -71,6 +71,7 @@ VARIANTS = {
     "unrecorded_machine_revives_revoked_token": ["--upgrade"],
     "upgrade_forgets_evicted_release": ["--empty-disk"],
     "upgraded_refusals_become_unknown": ["--at-upgrade"],
+    "unknown_release_discards_fuel_cut": ["--empty-disk"],
 }
 # Their fleets saturate a few cores, so they run last, one at a time, on all.
 LARGE_SCRIPTS = {"dead_hosts_block_sockets"}
