@@ -50,7 +50,6 @@ pub(crate) struct DeviceTime {
 
 /// What the device process must do for an airframe.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "the vector of actions is reused")]
 pub(crate) enum AirframeAction {
     Record(Event),
     PublishQuantities(Option<Quantities>),
