@@ -9,7 +9,7 @@ No promise was broken.
 token in the log. A replaced leader commits nothing. If an earlier call may have stored the command, the refusal is a 503 with an unknown result. Requests with a token, and those at followers, wait as before.
 
 **Tests.** `leader_refuses_an_anonymous_submission_once_a_follower_has_added_the_first_token`, `submission_gets_401_only_if_no_earlier_call_may_have_stored_it`. Script: `full_disk_blocks_election --submission`.
-The first also passes without the driver's refusal, since the first `gerrow token add` waits up to 1 s for every replica's merge. So `driver_refuses_an_anonymous_submission_whose_headers_preceded_the_first_token`
-sends the body only after the token is added. No test covers the refusal by a leader that has read the tokens from its journal alone.
+The first also passes without the driver's refusal, since the first `gerrow token add` waits up to 1 s for every replica's merge. So `driver_refuses_an_anonymous_submission_before_the_leader_has_merged_the_first_token`
+fails the leader's merges with an invalid file until just before the request. Delaying the request's body showed nothing, since the server reads it before it checks the token. No test covers the refusal by a leader that has read the tokens from its journal alone.
 
 **Cost.** A leader that does not yet know of its successor can answer an anonymous repeat of a final command, as it can an anonymous read.

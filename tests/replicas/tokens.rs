@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use gerrow_gateway::operators::Operator;
+use gerrow_gateway::operators::{Operator, fetch_group_tokens};
 
 use super::*;
 
@@ -128,25 +128,20 @@ fn leader_refuses_an_anonymous_submission_once_a_follower_has_added_the_first_to
 }
 
 #[test]
-fn driver_refuses_an_anonymous_submission_whose_headers_preceded_the_first_token() {
+fn driver_refuses_an_anonymous_submission_before_the_leader_has_merged_the_first_token() {
     let mut group = Group::prepare_files(24);
     group.start_hosts(0..4);
     let [leader, follower, _] = group.find_roles();
     let command = group.release_cargo(leader, "before");
-    let mut stream = TcpStream::connect((group.hosts[leader].as_str(), API_PORT)).unwrap();
-    let body = r#"{"id": "after", "action": "release-cargo"}"#;
-    let headers = format!(
-        "Host: localhost\r\nContent-Type: application/json\r\nExpect: 100-continue\r\nContent-Length: {}",
-        body.len()
-    );
-    write!(stream, "POST /v1/aircraft/0/commands HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
-    let lines = BufReader::new(stream.try_clone().unwrap()).lines().map(Result::unwrap);
-    let mut status_lines = lines.filter(|line| line.starts_with("HTTP/"));
-    // The server asks for the body after its own check of the token, so only the driver's is left.
-    assert_eq!(status_lines.next().unwrap(), "HTTP/1.1 100 Continue");
-    group.add_operator(follower, "day");
-    stream.write_all(body.as_bytes()).unwrap();
-    let status_line = status_lines.next().unwrap();
-    assert!(status_line.contains(" 401 ") || status_line.contains(" 503 "), "{status_line}");
+    // An invalid file fails the leader's merges. From its removal until the next merge, only the driver knows of the token.
+    let path = group.directory.path().join(&group.hosts[leader]).join("tokens.json");
+    fs::write(&path, "invalid").unwrap();
+    // A merge that has started before the write must have ended.
+    assert!(fetch_group_tokens(&path).is_err());
+    let token = group.add_operator(follower, "day");
+    assert!(group.is_token_accepted(follower, &token));
+    fs::remove_file(path).unwrap();
+    let result = group.submit_release(leader, "after");
+    assert!(matches!(result, Err(ClientError::Status { status: 401 | 503, .. })), "{result:?}");
     group.assert_executions(&[command]);
 }
