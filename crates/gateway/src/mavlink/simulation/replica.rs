@@ -275,11 +275,12 @@ impl Simulation {
         }
     }
 
-    /// Returns whether the frame is a fuel cut from before the re-arm, and its replica has had another within 5 s.
+    /// Returns whether the frame is an unsigned fuel cut from before the re-arm, and its replica had another within 5 s.
     fn record_stale_cut(&mut self, task: &Task) -> bool {
         let attempts = self.journal.attempts.get(&(MavCmd::MAV_CMD_USER_1 as u16));
         let stale_cut_ms = &mut self.replicas[task.reception.frame.receiver_id as usize].stale_cut_ms;
         task.request == Request::Action(MavCmd::MAV_CMD_USER_1)
+            && !self.settings.is_signed
             && attempts.is_some_and(|attempts| task.call_index < attempts.rearm_call_index)
             && stale_cut_ms.replace(self.now_ms).is_some_and(|time_ms| self.now_ms < time_ms + 5000)
     }
