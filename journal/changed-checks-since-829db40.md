@@ -89,3 +89,52 @@ The simulated disk answers a read of the log at once and has no separate segment
 
 These are weaker than at 829db40, each with a file here: MAVLink's repeats (210), a removed aircraft's data (240), blank hosts (173), a refusal that waits for a controller's sync (250),
 a cancellation that is lost with the journal (311), a delayed first attempt (25), and outcomes older than the record (301). We found none without one.
+
+## From 92e76f5 to 5a1915bc
+
+A third model, which wrote none of these changes, read every changed or deleted line of the tests, checkers, mocks and scripts. It ran the MAVLink simulation with single excuses removed, one
+seeded test of the airframe, and six scripts. The other verdicts come from reading, and all are model-labelled.
+
+### Excuses that hide a bug
+
+| Where | Evidence | Now |
+|---|---|---|
+| The airframe's seeded tests accept `Failed` after an effect, if the physics has restarted (a0707d69) | On real processes, an applied release ends as `failed`. Nothing listed it. | [Bug 550](bug-550-restarted-physics-fails-applied-effect.md): a known issue and an expected failure. |
+| The MAVLink simulation excuses a stale fuel cut after any earlier one at its replica, where that one had to be handled (92720b3a) | With the old excuse, 13 of the 3,000 default seeds fail, from 162. So the rules' table measures rule 1 with a weaker check. Such executions are no more frequent: 73 in 15,000 seeds, and 78 on e265c804. | A second expected failure of [bug 402](bug-402-mavlink-stale-frame-equals-new-request.md). The excuse no longer covers signed links, which need it in none of 30,000 seeds. |
+
+### Weaker, with a sound reason
+
+| Change | Why, and what passes |
+|---|---|
+| The other exceptions of `simulation/checks.rs` | They belong to new checks or to the new workload, and bugs 126, 210 and 402 list them. Without `equals_retry`, 11 and 35 of 3,000 seeds fail. Signing doesn't prevent them: in seed 969 a rejected setpoint executes. |
+| `LevelChecker` accepts a forked copy's valve | The check is new, and bug 391 lists the case. Seed 2757 still fails, beyond the default 96. |
+| `check_history.py` takes a discrete command without `executed_frame` to be anywhere in its window | Bug 270. It needs no fault for that, but the effect's time and order are still judged at the physics. |
+| Five tests of ground replicas were deleted | So was the mechanism, and bug 150 is an expected failure again. The scripts of bugs 331 and 333 pass only because nothing is acknowledged. |
+| A lane's missed counts are 0 and 89, not 5, 49 and 99; a new leader shows `unreachable` after 1.5 s, not 1 s | Bugs 442 and 448. The values are as exact, and the costs are recorded. |
+| `fleet_setpoint_expires_on_long_link` uses each command's `ttl_ms`, not 10 s | Bug 324 extends it, and a browser test bounds the extension. |
+| `reporting_physics.py` omits `applied_effects` from a new model | Bug 370 changed the interface and the bridge alike. A server with the old rule still has that bug. |
+
+### As strict or stricter
+
+- The safe output's limit is 145 ms, not 160. A stall excuses only its part before that output, and a test has both sides.
+- The conformance test rejects `Failed` after a power cut. The airframe's mock resets its levels in a new session, as the bridge does.
+- The compaction test has its late copy again, in a refill's order, and allows two records fewer in memory. The layout case of bug 173 is back, and passes.
+- `find_leader` finds the real leader (bug 446). The four earlier scripts that use it each passed one run.
+- The expected failures of bugs 102, 251, 270, 419 and 445 must now pass. The rest of 102, 251 and 445 has new ones.
+- A negative `deadline_s` counts as no output, and `full_disk_blocks_election` has a variant with a submission.
+- The other changes follow a signature, a message's text, a helper's extraction or a test's ports.
+
+### Promises
+
+Each limit that the fault model has gained since 829db40 is narrower than before, or has one of these:
+
+| Limit | Promise | Known issue | Argument in the journal |
+|---|---|---|---|
+| An ID is reused on another aircraft | API-1 | 31 | |
+| A delayed first attempt | DUR-2 | 25 | |
+| A cancellation is lost with the journal, or is in a silent controller's log | API-5 | 327, for the second | 311, 327 |
+| A command is not resumed with a silent controller or an unproven mark | B2 | 105 | 105, 327 |
+| A refusal or a loss is `unknown` until the aircraft has stored it | B2, B5 | | 30, 250: an earlier one would break API-2 |
+| A command stays `unknown` after many restarts | B2 | 11, 104 | 104 |
+| Frame numbers repeat; a clock steps | FLT-3, B4 | 107, 108 | 107, 108 |
+| A dead actuator's delay, for which the gateway's page still promises 2 s | API-7 | 251 | |

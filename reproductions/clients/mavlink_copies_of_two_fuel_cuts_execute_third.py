@@ -5,7 +5,7 @@ Steps, with three replicas and an unsigned program that runs once for each comma
 2. Each frame also goes to replica 1, once and in order, but arrives there after the second re-arm, within 5 s.
 With --control the link to replica 1 has no delay.
 
-Promise: MAV-1. See journal/bug-551-copies-of-two-fuel-cuts-execute-third.md.
+Promise: MAV-1. See journal/bug-402-mavlink-stale-frame-equals-new-request.md.
 """
 
 import time
