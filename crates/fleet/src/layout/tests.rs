@@ -648,3 +648,29 @@ fn unreadable_directory_or_marker_is_not_taken_for_an_absent_one() {
         assert!(error.contains(name), "{error}");
     }
 }
+
+#[test]
+fn move_takes_no_operator_from_a_host_that_has_not_started_since_it_left_a_gateway() {
+    let [first_tables, second_tables] = [["h0", "h1"], ["h1", "h0"]]
+        .map(|[first, second]| format!("[[gateway]]\nhost = '{first}'\n[[gateway]]\nhost = '{second}'"));
+    let fleets = [&first_tables, &second_tables].map(|tables| parse_fleet(2, 0..2, tables));
+    let history = create_history(&fleets.each_ref()).0;
+    for (last_start_index, expected_count) in [(0, 0), (1, 1)] {
+        let root = tempfile::tempdir().unwrap();
+        let [fleet_file, input, output] = ["fleet.toml", "old", "new"].map(|name| root.path().join(name));
+        fs::write(&fleet_file, format!("version = 2\naircraft = 2\nhosts = ['h0', 'h1']\n{second_tables}")).unwrap();
+        history.write_file(&LayoutHistory::get_path(&fleet_file)).unwrap();
+        crate::read_or_create_fleet_id(&fleet_file.with_added_extension("id"), &[0; 32]).unwrap();
+        for (host, layout_index) in [("h0", last_start_index), ("h1", 1)] {
+            let mut marker = Marker::new(None);
+            marker.set_layout(history.compute_generation().layouts.get(layout_index));
+            marker.set_complete();
+            marker.write_file(&input.join(host)).unwrap();
+        }
+        add_operator(&root);
+        fs::rename(root.path().join("tokens.json"), input.join("h0/tokens.json")).unwrap();
+        transfer_data(&fleet_file, &input, &output, true).unwrap();
+        let tokens = TokenFile::read_file(&output.join("h0/tokens.json")).unwrap().unwrap();
+        assert_eq!(tokens.iter_operators().count(), expected_count);
+    }
+}

@@ -83,6 +83,8 @@ pub fn transfer_data(
         format_list(&outdated_sources)
     );
     let (old_fleet, absent_hosts) = find_old_fleet(&history, &generation, &states);
+    let has_left = |directory: &&PathBuf| has_left_gateway(&history, &generation, &states, directory);
+    let departed_directories = BTreeSet::from_iter(host_directories.iter().filter(has_left));
     let missing = absent_hosts.iter().map(|host| format!("{host}/data")).collect();
     let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), missing };
     let aircraft_numbers = transfer.sources.iter().map(|source| list_aircraft_numbers(source));
@@ -131,7 +133,14 @@ pub fn transfer_data(
     }
     for (source, host_index) in list_token_copies(&fleet, old_fleet.as_ref(), &host_directories, &journals.successions)?
     {
-        if let Some(tokens) = TokenFile::read_file(&source.join(TOKEN_FILE_NAME))? {
+        if let Some(mut tokens) = TokenFile::read_file(&source.join(TOKEN_FILE_NAME))? {
+            if departed_directories.contains(source) {
+                print_warning!(
+                    "{} has left a gateway since its last start, so only its revocations are taken.",
+                    source.display()
+                );
+                tokens.clear_operators();
+            }
             TokenFile::update_file(&output.path().join(&fleet.hosts[host_index]).join(TOKEN_FILE_NAME), |merged| {
                 merged.include_tokens(tokens);
                 Ok(())
@@ -180,12 +189,29 @@ pub(super) fn find_source_host(fleet: &Fleet, directory: &Path) -> Option<usize>
     fleet.find_host(directory.file_name()?.to_str()?)
 }
 
-/// Returns the latest layout that the data in `sources` fits, if it is known, and the hosts whose data may be needed too.
-pub(super) fn find_old_fleet(
+/// Returns whether the host of `directory` has left its gateways between its last start and the layout of `sources`. Its
+/// token file then has operators that a start would have retired.
+fn has_left_gateway(
     history: &LayoutHistory,
     generation: &Generation,
     sources: &[SourceState],
-) -> (Option<Fleet>, BTreeSet<String>) {
+    directory: &Path,
+) -> bool {
+    let Some(old_index) = find_old_index(generation, sources) else { return false };
+    let source = sources.iter().find(|source| source.directory == directory);
+    let first_index = source.and_then(|source| generation.find_layout(source.marker.as_ref()?)).unwrap_or(0);
+    let list_gateways = |fleet: Fleet| {
+        let host_index = find_source_host(&fleet, directory);
+        let is_member =
+            |&index: &usize| host_index.is_some_and(|host| fleet.gateways[index].host_indexes.contains(&host));
+        BTreeSet::from_iter((0..fleet.gateways.len()).filter(is_member))
+    };
+    let memberships = Vec::from_iter((first_index..=old_index).map(|index| list_gateways(history.get_fleet(index))));
+    memberships.windows(2).any(|pair| !pair[0].is_empty() && pair[0].is_disjoint(&pair[1]))
+}
+
+/// Returns the index of the latest layout that the data in `sources` fits, if it is known.
+fn find_old_index(generation: &Generation, sources: &[SourceState]) -> Option<usize> {
     let current_index = generation.layouts.len() - 1;
     let find_index = |source: &SourceState| {
         let marker = source.marker.as_ref()?;
@@ -193,8 +219,17 @@ pub(super) fn find_old_fleet(
         let is_arranged = marker.is_complete || marker.is_moved_in;
         generation.find_layout(marker).filter(|&index| index < current_index || is_arranged)
     };
-    let old_index = sources.iter().filter_map(find_index).max().or((current_index > 0).then_some(0));
-    let Some(old_index) = old_index else { return (None, BTreeSet::new()) };
+    sources.iter().filter_map(find_index).max().or((current_index > 0).then_some(0))
+}
+
+/// Returns the layout of [`find_old_index`], and the hosts whose data may be needed too.
+pub(super) fn find_old_fleet(
+    history: &LayoutHistory,
+    generation: &Generation,
+    sources: &[SourceState],
+) -> (Option<Fleet>, BTreeSet<String>) {
+    let current_index = generation.layouts.len() - 1;
+    let Some(old_index) = find_old_index(generation, sources) else { return (None, BTreeSet::new()) };
     let used_sources = Vec::from_iter(sources.iter().filter(|source| source.has_data).map(|source| source.directory));
     // A later layout has not flown if one of its hosts still has earlier data.
     let may_have_flown = |fleet: &Fleet| used_sources.iter().all(|source| find_source_host(fleet, source).is_none());
