@@ -6,6 +6,8 @@ Steps, with the replicated gateways A and B and the procedures of docs/deploymen
 3. Onboard hosts are added, with move-data. `former` sends release-cargo to B.
 With --control the freed machine runs in step 2. Promises: SEC-1, SEC-2; "A machine that has left its gateways brings
 no operator into the next one" (docs/gateway.md).
+
+This is fixed: see journal/bug-424-move-data-revives-token-of-unstarted-replica.md.
 """
 
 import time
