@@ -259,26 +259,43 @@ impl Record {
         (is_late && manifest.kind == FlightKind::Up).then_some(start_ns)
     }
 
-    /// Returns a gap for each host of a smaller fleet whose share of that flight is in no directory, in time order. Another
+    /// Returns a gap for each host of an earlier layout whose share of that flight is in no directory, in time order. Another
     /// host has its index by now, so these are numbered from `host_count` on.
     fn list_retired_host_markers(&self, aircraft: u32, sessions: &[Session]) -> Vec<RecordedEvent> {
-        let mut flights = BTreeMap::new();
-        for session in sessions {
-            let manifest = self.get_manifest_of(session.clock);
-            let (start_ns, _) = flights.entry(manifest.host_count).or_insert((i64::MAX, manifest));
-            *start_ns = session.get_start_ns().min(*start_ns);
+        let get_layout = |manifest: &Manifest| (manifest.host_count, Vec::from_iter(manifest.iter_recorders(aircraft)));
+        let mut starts = Vec::from_iter(sessions.iter().map(|session| (session.get_start_ns(), session.clock)));
+        starts.sort_by_key(|&(start_ns, _)| start_ns);
+        // A flight has one layout, and one part of each host's record.
+        let mut flights = Vec::<(i64, &Manifest, BTreeMap<u32, ClockId>)>::new();
+        for (start_ns, clock) in starts {
+            let manifest = self.get_manifest_of(clock);
+            match flights.last_mut() {
+                Some((_, first_manifest, clocks))
+                    if get_layout(first_manifest) == get_layout(manifest)
+                        && clocks.get(&clock.host).is_none_or(|earlier| earlier.part == clock.part) =>
+                {
+                    clocks.insert(clock.host, clock);
+                }
+                _ => flights.push((start_ns, manifest, [(clock.host, clock)].into())),
+            }
         }
-        let parts = self.hosts.values().flatten();
-        let present_shares =
-            BTreeSet::from_iter(parts.map(|part| (part.manifest.host_count, part.manifest.host_index)));
-        let (mut markers, mut retired_hosts) = (Vec::new(), BTreeMap::new());
-        for (&host_count, &(start_ns, manifest)) in flights.range(..self.manifest.host_count) {
-            let end =
-                flights.range(host_count + 1..).next().map(|(_, &(end_ns, _))| (FaultPhase::End, end_ns.max(start_ns)));
-            let is_retired = |index| self.hosts.contains_key(&index) && !present_shares.contains(&(host_count, index));
+        let (mut markers, mut retired_hosts, mut latest_clocks) =
+            (Vec::new(), BTreeMap::new(), BTreeMap::<u32, ClockId>::new());
+        for (flight_index, &(start_ns, manifest, ref clocks)) in flights.iter().enumerate() {
+            let end = flights.get(flight_index + 1).map(|&(end_ns, ..)| (FaultPhase::End, end_ns));
+            // A host may have gone on running while another began a new part.
+            latest_clocks.extend(clocks);
+            let manifests = latest_clocks.values().map(|&clock| self.get_manifest_of(clock));
+            let present_indexes = BTreeSet::from_iter(
+                manifests.filter(|other| get_layout(other) == get_layout(manifest)).map(|other| other.host_index),
+            );
+            // In the current flight, a host's own series reports what it lacks.
+            let is_current = end.is_none() && get_layout(manifest) == get_layout(&self.manifest);
+            let is_retired =
+                |index| !is_current && self.hosts.contains_key(&index) && !present_indexes.contains(&index);
             for (process, index) in manifest.iter_recorders(aircraft).filter(|&(_, index)| is_retired(index)) {
                 let next_host = self.manifest.host_count.saturating_add(retired_hosts.len() as u32);
-                let host = *retired_hosts.entry((host_count, index)).or_insert(next_host);
+                let host = *retired_hosts.entry((flight_index, index)).or_insert(next_host);
                 markers.extend([(FaultPhase::Start, start_ns)].into_iter().chain(end).map(|(phase, time_ns)| {
                     RecordedEvent {
                         clock: ClockId { host, ..ClockId::default() },

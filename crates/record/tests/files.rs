@@ -397,14 +397,36 @@ fn retired_hosts_share_of_a_smaller_fleets_flight_is_a_gap_until_the_next_flight
                 write_run(directory, manifest, first_block, false);
             }
         }
-        let (mut is_missing, mut frames_in_gap) = (false, BTreeSet::new());
-        for event in read_events(&last_hosts).into_iter().filter(|event| event.timed.process == Process::SENSORS[0]) {
-            match event.timed.event {
-                Event::Unrecorded { cause: GapCause::HostMissing, phase } => is_missing = phase == FaultPhase::Start,
-                Event::Sample { frame, .. } if is_missing => frames_in_gap.extend([frame.0]),
-                _ => {}
-            }
-        }
-        assert_eq!(frames_in_gap, (0..20).filter(|_| is_replaced).collect());
+        assert_eq!(list_frames_of_missing_host(&last_hosts), (0..20).filter(|_| is_replaced).collect());
     }
+}
+
+/// Returns the frames of the samples that are read while the first sensor's host is missing.
+fn list_frames_of_missing_host(directories: &[&Path]) -> BTreeSet<u64> {
+    let (mut is_missing, mut frames_in_gap) = (false, BTreeSet::new());
+    for event in read_events(directories).into_iter().filter(|event| event.timed.process == Process::SENSORS[0]) {
+        match event.timed.event {
+            Event::Unrecorded { cause: GapCause::HostMissing, phase } => is_missing = phase == FaultPhase::Start,
+            Event::Sample { frame, .. } if is_missing => frames_in_gap.extend([frame.0]),
+            _ => {}
+        }
+    }
+    frames_in_gap
+}
+
+#[test]
+fn retired_hosts_share_is_a_gap_if_another_host_takes_its_index_in_a_fleet_of_equal_size() {
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let [remaining, replacement] = directories.each_ref().map(TempDir::path);
+    for (directory, host_index, host_count, first_block) in [
+        (remaining, 1, 2, 0),
+        (remaining, 0, 2, 50),
+        (replacement, 1, 2, 50),
+        (remaining, 0, 3, 100),
+        (replacement, 1, 3, 100),
+    ] {
+        let manifest = Manifest { kind: FlightKind::Up, host_index, host_count, ..create_manifest() };
+        write_run(directory, manifest, first_block, false);
+    }
+    assert_eq!(list_frames_of_missing_host(&[remaining, replacement]), (0..20).collect());
 }
