@@ -23,6 +23,7 @@ VARIANTS = {
     "added_hosts_and_gateway_execute_again": ["--prepend"],
     "added_hosts_reset_airframe": ["--from-up"],
     "bus_partition_reported_healthy": ["--fuel"],
+    "changed_roles_false_violations": ["--regrow", "--second-airframe", "--five-to-airframe"],
     "damaged_wal_executes_twice": ["--stale-page", "--expired"],
     "delayed_first_attempt_executes_twice": ["--replicas"],
     "delayed_first_attempt_with_clock_lead": ["--setpoint"],
