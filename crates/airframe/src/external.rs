@@ -98,6 +98,10 @@ pub(crate) struct ExternalPhysics {
     answered_ns: Option<i64>,
     /// From the reply that waited least, so that a stall of this process doesn't shorten later deadlines.
     reading: Option<ClockReading>,
+    /// The highest `effect_deadline_s` that was sent for the latest effect.
+    max_effect_deadline_s: f64,
+    /// The last `clock_s` at which a model that has run since before the latest effect had not received it.
+    effect_absence_s: Option<f64>,
 }
 
 impl ExternalPhysics {
@@ -112,6 +116,8 @@ impl ExternalPhysics {
             answered_step: None,
             answered_ns: None,
             reading: None,
+            max_effect_deadline_s: PAST_TIME_S,
+            effect_absence_s: None,
         }
     }
 
@@ -146,7 +152,7 @@ impl ExternalPhysics {
         let Self { aircraft, initial, .. } = *self;
         let convert_deadline_s =
             |deadline_ns: Option<i64>| Some(self.reading?.convert_time_ns(deadline_ns?) as f64 / 1e9);
-        PhysicsRequest {
+        let request = PhysicsRequest {
             version: INTERFACE_VERSION,
             aircraft,
             session,
@@ -159,7 +165,26 @@ impl ExternalPhysics {
             effect_deadline_s: (deadlines.effect_ns).map(|deadline_ns| {
                 convert_deadline_s(Some(deadline_ns).filter(|_| host_ns < deadline_ns)).unwrap_or(PAST_TIME_S)
             }),
-        }
+        };
+        self.max_effect_deadline_s = self.max_effect_deadline_s.max(request.effect_deadline_s.unwrap_or(PAST_TIME_S));
+        request
+    }
+
+    /// Called before the first request with an effect.
+    pub fn start_effect(&mut self) {
+        (self.max_effect_deadline_s, self.effect_absence_s) = (PAST_TIME_S, None);
+    }
+
+    /// `reply` is an accepted one whose step precedes the unconfirmed effect. At step 0, its model may be a new one.
+    pub fn record_effect_absence(&mut self, reply: &PhysicsReply) {
+        self.effect_absence_s = reply.clock_s.filter(|_| reply.step > 0).or(self.effect_absence_s);
+    }
+
+    /// P2: returns whether no earlier model can have applied the effect that `reply` fails. Only the effect's first request
+    /// has `first_step`, and a model that started after it has taken no levels, so it omits `applied_effects`.
+    pub fn is_failure_proven(&self, reply: &PhysicsReply, first_step: u64) -> bool {
+        let has_expired = self.effect_absence_s >= Some(self.max_effect_deadline_s);
+        reply.step == first_step || reply.applied_effects.is_some() || has_expired
     }
 
     /// `host_ns` must have been read after the reply was received.

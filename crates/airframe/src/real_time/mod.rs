@@ -98,6 +98,8 @@ enum EffectState {
     Answered {
         has_failed: bool,
     },
+    /// A model has failed it, and an earlier model may have applied it.
+    Unknown,
 }
 
 pub(crate) struct RealTimeAirframe {
@@ -500,10 +502,21 @@ impl RealTimeAirframe {
         let may_lack_failure = !physics.has_accepted_reply();
         if physics.accept_reply(reply, self.step, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
-            if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
-                let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
-                self.effect = Some(EffectState::Answered { has_failed });
-                self.confirm_effect(actions);
+            match self.effect {
+                Some(EffectState::Requested { first_step }) if reply.step >= first_step => {
+                    let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
+                    let is_proven = match self.effect_deadline_ns {
+                        // P2: the physics also fails an earlier boot's effect that did occur, if this checkpoint is stale.
+                        INHERITED_DEADLINE_NS => self.has_physics_survived,
+                        _ => physics.is_failure_proven(reply, first_step),
+                    };
+                    let is_unknown = has_failed && !is_proven;
+                    self.effect =
+                        Some(if is_unknown { EffectState::Unknown } else { EffectState::Answered { has_failed } });
+                    self.confirm_effect(actions);
+                }
+                Some(EffectState::Requested { .. }) => physics.record_effect_absence(reply),
+                _ => {}
             }
             // P2: the server repeats an earlier boot's `failed_effect`, which would also fail a new effect with that number.
             if let Some(failed_effect) = reply.failed_effect.filter(|&number| number <= MAX_STEP / 2)
@@ -578,7 +591,12 @@ impl RealTimeAirframe {
                     self.advance_physics(1, time, actions);
                     self.frame = Some(frame + 1);
                 }
-                None => self.publish_step(time, actions),
+                None => {
+                    // The step of a reply must tell an effect's first request from its repetitions.
+                    let is_first_step = self.get_own_effect_step() == Some(self.step);
+                    self.advance_model(is_first_step.into());
+                    self.publish_step(time, actions);
+                }
             }
         }
         let report = if self.are_reports_held { None } else { self.surface.take_report() };
@@ -591,6 +609,7 @@ impl RealTimeAirframe {
     /// An effect gets a step of its own: a server acts only on a higher step, and its reply names nothing else.
     fn start_effect(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         self.advance_model(1);
+        self.external.iter_mut().for_each(ExternalPhysics::start_effect);
         self.effect = Some(match self.external {
             Some(_) => EffectState::Requested { first_step: self.step },
             None => EffectState::Answered { has_failed: false },
@@ -598,15 +617,20 @@ impl RealTimeAirframe {
         self.publish_step(time, actions);
     }
 
+    /// Returns the first step of the effect that awaits a reply, unless an earlier boot started it.
+    fn get_own_effect_step(&self) -> Option<u64> {
+        let Some(EffectState::Requested { first_step }) = self.effect else { return None };
+        (self.effect_deadline_ns != INHERITED_DEADLINE_NS).then_some(first_step)
+    }
+
     fn confirm_effect(&mut self, actions: &mut Vec<AirframeAction>) {
-        let Some(EffectState::Answered { has_failed }) = self.effect else { return };
-        self.effect = None;
-        // P2: the physics also fails an earlier boot's effect that did occur, if this checkpoint is stale.
-        if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS && self.has_physics_survived {
+        let Some(state) = self.effect.take_if(|state| !matches!(state, EffectState::Requested { .. })) else { return };
+        let has_failed = matches!(state, EffectState::Answered { has_failed: true });
+        if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
             // The earlier boot may have taken it back, after its last checkpoint that reached a replica.
             let failure = self.devices.memory.remove_effect().map(|sequence| Event::EffectFailed { sequence });
             actions.extend(failure.map(AirframeAction::Record));
-        } else if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
+        } else if matches!(state, EffectState::Unknown) {
             // The server repeats this number in `failed_effect`.
             let effect_count = self.devices.memory.effects.effect_count;
             self.devices.memory.forget_effect();
@@ -681,6 +705,15 @@ impl RealTimeAirframe {
             // No server applies step 0.
             is_query: self.stale_step.is_some() && step > 0,
         };
+        // The next request fails a late effect in any model. The reply to a query before it shows whether the model is new.
+        if self.get_own_effect_step().is_some()
+            && time.host_ns >= self.effect_deadline_ns
+            && let Some(physics) = &mut self.external
+        {
+            let deadlines = RequestDeadlines { is_query: true, ..deadlines };
+            let query = physics.create_request((self.session, step), controls, effects, deadlines, time.host_ns);
+            actions.push(AirframeAction::RequestPhysics(query));
+        }
         actions.push(match &mut self.external {
             Some(physics) => AirframeAction::RequestPhysics(physics.create_request(
                 (self.session, step),

@@ -31,6 +31,11 @@ fn answer_step(airframe: &mut RealTimeAirframe, step: u64) {
     airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut Vec::new());
 }
 
+fn get_first_effect_step(airframe: &RealTimeAirframe) -> u64 {
+    let Some(EffectState::Requested { first_step }) = airframe.effect else { panic!("no effect is requested") };
+    first_step
+}
+
 fn list_requests(actions: &[AirframeAction]) -> Vec<Value> {
     let get_request =
         |action: &_| if let AirframeAction::RequestPhysics(request) = action { Some(json!(request)) } else { None };
@@ -110,7 +115,8 @@ fn p2_confirmation_needs_the_physics_and_then_a_sync_also_after_a_kill() {
         let mut airframe =
             if is_killed { resume_airframe(find_stored(&actions, Replication::Background)) } else { airframe };
         airframe.poll_timers(<_>::default(), &mut actions);
-        for step in [airframe.step - 1, airframe.step] {
+        let first_step = get_first_effect_step(&airframe);
+        for step in [first_step - 1, first_step] {
             airframe.handle_outcomes_synced(&mut actions);
             answer_step(&mut airframe, step);
             assert_eq!(request_status(&mut airframe), ExecutionStatus::InProgress);
@@ -127,10 +133,28 @@ fn p2_failure_of_an_earlier_boot_s_effect_is_no_proof() {
         let (airframe, mut actions, _) = release_cargo(true);
         let mut airframe = if is_restarted { resume_airframe(*airframe.create_checkpoint(false)) } else { airframe };
         airframe.poll_timers(<_>::default(), &mut actions);
-        let (step, quantities) = (airframe.step, Quantities::default());
+        let (step, quantities) = (get_first_effect_step(&airframe), Quantities::default());
         let reply = json!({"version": 1, "session": 0, "step": step, "failed_effect": 1, "quantities": quantities});
         airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
         assert_eq!((get_status(&mut airframe), airframe.devices.memory.effects.release_count), (expected, 0));
+    }
+}
+
+#[test]
+fn p2_failure_of_a_repeated_request_needs_a_model_that_precedes_the_effect() {
+    for (is_first_request, applied_effects, expected) in [
+        (true, None, ExecutionStatus::Failed),
+        (false, Some(Discretes { effect_count: 1, ..<_>::default() }), ExecutionStatus::Failed),
+        (false, None, ExecutionStatus::Unknown),
+    ] {
+        let (mut airframe, mut actions, _) = release_cargo(true);
+        airframe.poll_timers(<_>::default(), &mut actions);
+        let reply = json!({
+            "version": 1, "session": 0, "step": list_requests(&actions)[usize::from(!is_first_request)]["step"],
+            "failed_effect": 1, "quantities": Quantities::default(), "applied_effects": applied_effects,
+        });
+        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
+        assert_eq!(get_status(&mut airframe), expected);
     }
 }
 

@@ -119,8 +119,6 @@ impl Flight {
             let effect_count = self.world.physics.effects.iter().filter(|&&effect| effect == sequence).count();
             let expected_counts = match reply.status {
                 ExecutionStatus::Executed { .. } => 1..=1,
-                // Open: see journal/bug-550-restarted-physics-fails-applied-effect.md.
-                ExecutionStatus::Failed if self.world.physics.interrupted_effects.contains(&sequence) => 0..=1,
                 ExecutionStatus::NotExecuted | ExecutionStatus::Failed => 0..=0,
                 ExecutionStatus::InProgress | ExecutionStatus::Unknown => 0..=1,
             };

@@ -4,7 +4,7 @@ mod flight;
 mod level_checker;
 mod world;
 
-use gerrow_law::driver::ExecutionStatus::{self, Executed, InProgress, NotExecuted, Unknown};
+use gerrow_law::driver::ExecutionStatus::{self, Executed, Failed, InProgress, NotExecuted, Unknown};
 use gerrow_law::driver::UNKNOWN_EXECUTED_FRAME;
 use gerrow_record::CommandAction::{self, CutFuelValve, ReleaseCargo, RestartEngine};
 use gerrow_record::Frame;
@@ -457,6 +457,36 @@ fn p2_valve_keeps_its_level_after_two_stale_starts_from_different_histories() {
     assert_eq!((flight.execute_command(CutFuelValve), flight.world.physics.is_fuel_cut), (InProgress, true));
     restart_hosts(&mut flight, Restart::EmptyDisk, &[1]);
     assert!(flight.world.physics.is_fuel_cut, "the last fuel cut is undone");
+}
+
+#[test]
+fn p2_applied_effect_is_unknown_if_restarted_physics_fails_it() {
+    for (has_applied_effects, outage_ms) in [(true, 150), (false, 150), (true, 1500), (false, 1500)] {
+        let mut flight = start_flight(0, ONE_HOST);
+        flight.world.has_applied_effects = has_applied_effects;
+        // The proof of this failure must not apply to the next effect.
+        check_failure_after_lost_requests(&mut flight, outage_ms);
+        flight.submit_command(ReleaseCargo);
+        flight.advance_until(|flight| flight.world.physics.release_count == 1);
+        flight.world.physics_replies.clear();
+        flight.world.physics.restart_server();
+        interrupt_physics(&mut flight, outage_ms);
+        assert_eq!(flight.outcomes.last(), Some(&(ReleaseCargo, Unknown)));
+        assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+    }
+}
+
+fn interrupt_physics(flight: &mut Flight, outage_ms: i64) {
+    flight.world.physics_loss = 1.0;
+    flight.advance_time(outage_ms);
+    flight.world.physics_loss = 0.0;
+    flight.advance_time(500);
+}
+
+fn check_failure_after_lost_requests(flight: &mut Flight, outage_ms: i64) {
+    flight.submit_command(CutFuelValve);
+    interrupt_physics(flight, outage_ms);
+    assert_eq!(flight.outcomes.last(), Some(&(CutFuelValve, Failed)));
 }
 
 #[test]

@@ -58,8 +58,6 @@ pub struct Physics {
     pub effects: Vec<Sequence>,
     /// The index in `effects` of the first one on this model.
     pub first_effect_index: usize,
-    /// The last effect before each restart of the server. If its reply was lost, the next model fails it.
-    pub interrupted_effects: BTreeSet<Sequence>,
     /// Each value that the throttle has had.
     pub throttles: BTreeSet<u64>,
     /// Whether the last request had the safe output.
@@ -68,11 +66,6 @@ pub struct Physics {
 
 impl Physics {
     pub fn restart_server(&mut self) {
-        self.interrupted_effects.extend(self.effects.last());
-        self.restart_model();
-    }
-
-    fn restart_model(&mut self) {
         (self.step, self.effect_count, self.failed_effect, self.has_last_failed) = <_>::default();
         (self.release_count, self.is_fuel_cut, self.boots, self.first_effect_count) = <_>::default();
         self.first_effect_index = self.effects.len();
@@ -98,7 +91,7 @@ pub struct World {
     /// Whether the physics' replies have the optional key `applied_effects`.
     pub has_applied_effects: bool,
     pub physics: Physics,
-    physics_replies: VecDeque<Value>,
+    pub physics_replies: VecDeque<Value>,
     last_started: Sequence,
     checker: LevelChecker,
     pub replies: Vec<DiscreteReply>,
@@ -299,7 +292,7 @@ impl World {
         let get_number = |key: &str| request[key].as_u64().unwrap();
         let is_late = |key: &str| request[key].as_f64().is_some_and(|deadline_s| clock_s >= deadline_s);
         if physics.session != get_number("session") {
-            physics.restart_model();
+            physics.restart_server();
             physics.session = get_number("session");
         }
         if get_number("step") > physics.step && !is_late("deadline_s") {
