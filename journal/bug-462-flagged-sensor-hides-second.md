@@ -6,8 +6,8 @@
 
 **Cause.** The flagged sample still counted as evidence that the quantities are constant.
 
-**Fix.** In revision 4 of the selection it counts as absent.
+**Fix.** In revision 4 of the selection it counts as absent, for each sensor that changed in the round that flagged it.
 
 **Test.** `flagged_sensor_does_not_hide_a_second_frozen_one`.
 
-**Cost.** With constant quantities and one sensor that invents changes, a healthy sensor that was flagged during its peer's absence no longer protects that peer.
+The first fix lacked that condition, and caused [bug 467](bug-467-pause-flags-constant-sensors.md).

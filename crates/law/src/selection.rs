@@ -112,7 +112,8 @@ impl Selector {
     }
 
     /// A round lasts until every other present sensor has changed, so the sensors may differ in rate and phase. A second
-    /// constant sensor is evidence that the quantities themselves are constant, and ends no round, unless it is frozen.
+    /// constant sensor is evidence that the quantities themselves are constant, and ends no round. A frozen one is no
+    /// such evidence for a sensor that changed in its last round.
     fn count_confirmed_rounds(&mut self, hashes: [Option<[u8; 4]>; 3]) {
         let (mut changed_bits, mut constant_bits) = (0, 0);
         for (index, (history, hash)) in self.histories.iter_mut().zip(hashes).enumerate() {
@@ -120,13 +121,18 @@ impl Selector {
             if sample_hash != history.sample_hash {
                 changed_bits |= CHANGED_BIT << index;
                 (*history, self.unconfirmed_round_counts[index]) = (SensorHistory { sample_hash, repeats: 0 }, [0; 3]);
-            } else if !history.is_frozen() {
+            } else {
                 constant_bits |= CHANGED_BIT << index;
             }
         }
+        let ignored_bits: [u8; 3] = std::array::from_fn(|index| {
+            let is_ignored =
+                |&other: &usize| self.histories[other].is_frozen() && self.unconfirmed_round_counts[other][index] == 0;
+            (0..3).filter(is_ignored).map(|other| CHANGED_BIT << other).sum()
+        });
         for (index, (history, counts)) in self.histories.iter_mut().zip(&mut self.unconfirmed_round_counts).enumerate()
         {
-            let own_bit = CHANGED_BIT << index;
+            let (own_bit, constant_bits) = (CHANGED_BIT << index, constant_bits & !ignored_bits[index]);
             if changed_bits & own_bit != 0 || history.is_frozen() {
                 continue;
             }

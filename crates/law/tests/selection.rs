@@ -202,3 +202,12 @@ fn flagged_sensor_does_not_hide_a_second_frozen_one() {
     let step = (0..=31).map(select_step).last().unwrap().unwrap();
     assert_eq!(step.sensor_flags, SensorFlags { used: 0b100, invalid: 0, frozen: 0b011, disagreeing: 0 });
 }
+
+#[test]
+fn sensor_that_was_flagged_in_its_peer_s_absence_still_confirms_that_peer() {
+    let (mut channel, steady): (_, &[f32]) = (Channel::new(), &[5.0, 5.0]);
+    for index in 0..100 {
+        let paused = if (20..40).contains(&index) { &[] } else { steady };
+        assert_eq!(channel.select_flags([steady, paused, &[index as f32, 0.0]]).frozen & 0b010, 0);
+    }
+}
