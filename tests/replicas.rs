@@ -99,7 +99,18 @@ impl Group {
     }
 
     fn signal_gateway(&self, index: usize, signal: Signal) {
-        self.get_service(index).list_children().into_iter().for_each(|pid| send_signal(pid, signal));
+        for pid in self.get_service(index).list_children() {
+            send_signal(pid, signal);
+            // `kill` returns before the threads stop, and one of them could still read the test's next request.
+            let is_stopped = || {
+                let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+                threads.all(|thread| {
+                    let thread_id = thread.unwrap().file_name().to_str().unwrap().parse().unwrap();
+                    service::read_process_fields(thread_id).is_none_or(|fields| fields[0] == "T")
+                })
+            };
+            wait_until("the pause", || (signal != Signal::STOP || is_stopped()).then_some(()));
+        }
     }
 
     fn get_service(&self, index: usize) -> &Service {
