@@ -18,21 +18,19 @@ round trip, up to what keeps one version valid at the aircraft. The longest wait
 | dead | 1.2 s | 3.04 s | 3.04 s |
 | restarting | 0.6 s | 2.7 s | 2.3 s |
 
-**Third fix.** Ahead of a fuel cut, the first five commands are not renewed before that report can have arrived, even if their version expires at the aircraft meanwhile. A dead actuator then costs 1.8 s up to a round trip of 1.2 s.
-The grace ends 1.7 s after the cut's issue, which gives 1.9 s behind restarts at 0.6 s.
+**Reverted fix.** Ahead of a fuel cut, the first five commands were not renewed before that report could have arrived, even if their version expired at the aircraft meanwhile. A dead actuator then cost 1.8 s up to a round trip of 1.2 s.
+The grace ended 1.7 s after the cut's issue, which gave 1.9 s behind restarts at 0.6 s. Both changes cost the command of an actuator that restarted once or paused briefly: [bug 433](bug-433-command-ahead-of-fuel-cut-given-up.md).
 
-**Wrong guess.** This entry argued that no fix exists above 0.6 s, since a dead actuator and a fade give the gateway the same inputs. They do, but the postponement after a fade of up to 1 s still keeps the wait under 2 s.
+**Wrong guess.** The postponement was judged safe because a command outlasted a fade of up to 1 s. One pause or restart of the actuator was not tried. When a renewal is due, the gateway can't yet tell those from a dead actuator.
 
 **Failed attempt.** Postponing at any round trip raised the wait at 1.4 s from 3.4 s to 4.3 s behind a dead actuator and a setpoint, and from 3.5 s to over 8 s behind 60 healthy setpoints: a version arrives almost expired there.
-So it ends at 1.3 s. Postponing only the first actuator's commands helped a setpoint behind a dead actuator in 6 of 10 phases at 1.2 s, and cost 2.9 s in the opposite order.
+Postponing only the first actuator's commands helped a setpoint behind a dead actuator in 6 of 10 phases at 1.2 s, and cost 2.9 s in the opposite order.
 
-**What stays.** Above 0.6 s the wait is up to 3.1 s if more than five commands are ahead, or a healthy actuator's command is between the dead one's and the cut. That also holds for a waiting command that is no fuel cut, and for any
-above 1.3 s, where it reaches 3.4 s.
+**What stays.** Above 0.6 s the wait behind a dead actuator is up to 3.1 s at 1.2 s, and 3.4 s above 1.3 s. Behind restarts it is 2.3 s at 0.6 s, and up to 3.9 s at 1.2 s.
 
-**Tests.** Those named `p3_dead_actuator_is_given_up_within_2_s…`, `p3_unresponsive_actuator_is_given_up_within_2_s_on_a_long_link` and `p3_versions_for_new_boots_delay_a_fuel_cut…`.
+**Tests.** `p3_dead_actuator_is_given_up_within_2_s_up_to_a_round_trip_of_600_ms` and `p3_versions_for_new_boots_delay_a_fuel_cut…`.
 
-**Expected failure.** `p3_setpoint_behind_a_dead_actuator_adds_no_wait_at_a_round_trip_of_1200_ms`.
+**Expected failures.** `p3_dead_actuator_is_given_up_within_2_s_at_a_round_trip_of_1200_ms`, `p3_unresponsive_actuator_is_given_up_within_2_s_on_a_long_link` and `p3_setpoint_behind_a_dead_actuator_adds_no_wait…`.
 
 **Cost.** On a long link, a command with a fuel cut behind it is given up after a crash of its actuator that comes late in those 2 s. Fewer renewals had no measurable cost: `satellite-link.toml`, simulated without its
 partitions, refused 42 of 71,502 commands before and 37 after, and with 25% loss 2,201 and 2,207 of 434,187.
-With the third fix, a fade of 0.2 to 1 s at a round trip of 1.2 s delays a healthy command and the fuel cut behind it by up to 1.44 s, where it took 0.32 to 1.12 s.

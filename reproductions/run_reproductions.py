@@ -19,6 +19,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent
 TIMEOUT_S = 900
 VARIANTS = {
+    "actuator_restart_loses_command_before_cut": ["--pause"],
     "added_aircraft_strands_journal_rows": ["--executed"],
     "added_hosts_and_gateway_execute_again": ["--prepend"],
     "added_hosts_reset_airframe": ["--from-up"],

@@ -20,7 +20,7 @@ const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
 const PROOF_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
 /// How much of its validity a closure may have lost before its retransmission is renewed, for the current head.
 const CLOSURE_RENEWAL_FRAMES: u64 = VALIDITY_FRAMES / 6;
-/// How much longer than a round trip a device may take to answer before it counts as unresponsive.
+/// How much longer than two round trips a device may take to answer before it counts as unresponsive.
 const RESPONSE_TIMEOUT_NS: i64 = 100 * MILLISECOND_NS;
 /// Stands among the missing records for what a blank or stale device has forgotten, until both controllers are read.
 pub const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENESIS };
@@ -105,7 +105,7 @@ impl Chain {
     /// Has the mark read, unless the device has just answered. Returns whether its answer is overdue.
     pub fn probe_device(&mut self, round_trip_ns: i64, now_ns: i64) -> bool {
         self.is_probe_due = self.request.is_none() && now_ns >= self.last_reply_ns + RESPONSE_TIMEOUT_NS;
-        let timeout_ns = RESPONSE_TIMEOUT_NS + round_trip_ns;
+        let timeout_ns = RESPONSE_TIMEOUT_NS + 2 * round_trip_ns;
         self.request.as_ref().is_some_and(|request| now_ns >= request.started_ns + timeout_ns)
     }
 

@@ -63,7 +63,9 @@ fn p3_dead_actuator_is_given_up_within_2_s_up_to_a_round_trip_of_600_ms() {
     [10, 20, LONG_ROUND_TRIP_FRAMES].into_iter().for_each(check_wait_behind_dead_actuator);
 }
 
+/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md).
 #[test]
+#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_dead_actuator_is_given_up_within_2_s_at_a_round_trip_of_1200_ms() {
     [35, 45, 60].into_iter().for_each(check_wait_behind_dead_actuator);
 }
@@ -87,7 +89,9 @@ fn check_wait_behind_commands(round_trip_frames: u64, actions: &[CommandAction],
     }
 }
 
+/// An expected failure (journal/bug-431-two-dead-actuators-on-long-link.md).
 #[test]
+#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_waits_for_two_dead_actuators_overlap_on_a_long_link() {
     let actions = [CommandAction::ReleaseCargo, CommandAction::RestartEngine];
     for round_trip_frames in [5, 15, 30, 60] {
@@ -105,6 +109,42 @@ fn p3_probed_actuator_keeps_its_command_behind_a_dead_one_on_a_long_link() {
 #[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_setpoint_behind_a_dead_actuator_adds_no_wait_at_a_round_trip_of_1200_ms() {
     check_wait_behind_commands(60, &[CommandAction::ReleaseCargo, CommandAction::SetHeading], &[Process::CARGO]);
+}
+
+/// Submits a release and a fuel cut, calls `inject_fault` after `delay_frames`, and expects both to execute.
+fn check_release_ahead_of_fuel_cut(round_trip_frames: u64, delay_frames: u64, inject_fault: fn(&mut Aircraft)) {
+    for phase_frames in [0, 3, 6, 9] {
+        let mut aircraft = start_with_ground_round_trip(round_trip_frames);
+        aircraft.run_frames(200 + phase_frames);
+        aircraft.release_cargo("release");
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.run_frames(delay_frames);
+        inject_fault(&mut aircraft);
+        aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES + 2 * round_trip_frames);
+        let case = format!("round_trip_frames {round_trip_frames}, phase_frames {phase_frames}");
+        assert_eq!(aircraft.history.list_executed_ids(), ["release", "cut"], "the release was given up: {case}");
+    }
+}
+
+#[test]
+fn p2_command_ahead_of_a_fuel_cut_executes_after_one_restart_of_its_actuator_on_a_long_link() {
+    for round_trip_frames in [LONG_ROUND_TRIP_FRAMES, 35] {
+        check_release_ahead_of_fuel_cut(round_trip_frames, 5, |aircraft| {
+            aircraft.restart_process(Process::CARGO, Disk::Keep);
+        });
+    }
+}
+
+#[test]
+fn p2_command_ahead_of_a_fuel_cut_executes_after_a_short_pause_of_its_actuator_on_a_long_link() {
+    check_release_ahead_of_fuel_cut(60, 27, |aircraft| aircraft.pause_process(Process::CARGO, 700 * MILLISECOND_NS));
+}
+
+/// An expected failure (journal/bug-436-restart-ahead-of-fuel-cut-on-longer-link.md).
+#[test]
+#[should_panic(expected = "the release was given up")]
+fn p2_command_ahead_of_a_fuel_cut_executes_after_one_restart_at_a_round_trip_of_900_ms() {
+    check_release_ahead_of_fuel_cut(45, 5, |aircraft| aircraft.restart_process(Process::CARGO, Disk::Keep));
 }
 
 /// Returns the frames until a fuel cut has executed behind a release whose actuator crashes instead of executing it.
@@ -132,8 +172,9 @@ fn p3_versions_for_new_boots_delay_a_fuel_cut_no_longer_than_a_dead_actuator_on_
     assert!(frame_counts.iter().all(|&count| count <= max_frame_count), "{frame_counts:?}");
 }
 
-/// Any command takes one round trip.
+/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md). Any command takes one round trip.
 #[test]
+#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_unresponsive_actuator_is_given_up_within_2_s_on_a_long_link() {
     let frame_count = measure_wait_behind_crash_loop(10);
     assert!(frame_count <= TWO_SECONDS_FRAMES + LONG_ROUND_TRIP_FRAMES, "the fuel cut has waited for over 2 s");
