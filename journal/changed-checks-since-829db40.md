@@ -120,7 +120,7 @@ seeded test of the airframe, and six scripts. The other verdicts come from readi
 - The conformance test rejects `Failed` after a power cut. The airframe's mock resets its levels in a new session, as the bridge does.
 - The compaction test has its late copy again, in a refill's order, and allows two records fewer in memory. The layout case of bug 173 is back, and passes.
 - `find_leader` finds the real leader (bug 446). The four earlier scripts that use it each passed one run.
-- The expected failures of bugs 102, 251, 270, 419 and 445 must now pass. The rest of 102, 251 and 445 has new ones.
+- The expected failures of bugs 102, 270, 419 and 445 must now pass. The rest of 102 and 445 has new ones. Bug 251 has kept its two, since [its last fix was reverted](bug-433-command-ahead-of-fuel-cut-given-up.md), and has a third.
 - A negative `deadline_s` counts as no output, and `full_disk_blocks_election` has a variant with a submission.
 - The other changes follow a signature, a message's text, a helper's extraction or a test's ports.
 
@@ -137,4 +137,4 @@ Each limit that the fault model has gained since 829db40 is narrower than before
 | A refusal or a loss is `unknown` until the aircraft has stored it | B2, B5 | | 30, 250: an earlier one would break API-2 |
 | A command stays `unknown` after many restarts | B2 | 11, 104 | 104 |
 | Frame numbers repeat; a clock steps | FLT-3, B4 | 107, 108 | 107, 108 |
-| A dead actuator's delay, for which the gateway's page still promises 2 s | API-7 | 251 | |
+| A dead actuator's delay on a long link | API-7 | 251, 431 | |
