@@ -50,7 +50,7 @@ cases. Both columns have the same checks, on 100,000 seeds (`GERROW_MAVLINK_SEED
 | Rule 4 | 1 | 0 | 96 | 0 |
 | Accepted calls, millions | 4.58 | 4.52 | 4.02 | 4.00 |
 
-None of the first 30,000 seeds fails. The others, which we left without an exception:
+None of the first 30,000 seeds fails. The table and the higher seeds date from before the fixes of bugs 403 to 408. We left those seeds without an exception:
 
 - Earlier workload: 46955, 50672 and 68041 execute a setpoint again (the first two are U5; the third was not traced). 42078, 73735 and 95095 give MAVSDK a surplus
   acknowledgement (73735 after a timeout, bug 126; the others were not traced). In 96043 a retry takes over 7.5 s. All but 73735 fail on e265c804 too.

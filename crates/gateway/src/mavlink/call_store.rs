@@ -19,7 +19,7 @@ const MIN_LEASE: Duration = Duration::from_millis(100);
 pub type PendingVerdict = oneshot::Receiver<Result<Verdict, ApiError>>;
 
 enum Operation {
-    Add(Reception, oneshot::Sender<Result<Verdict, ApiError>>),
+    Add(Box<Reception>, oneshot::Sender<Result<Verdict, ApiError>>),
     /// The reply is the end of the lease.
     Claim(Claim, oneshot::Sender<Result<Option<Instant>, ApiError>>),
 }
@@ -47,7 +47,7 @@ impl CallStore {
 
     pub fn add_frame(&self, caller: Caller, reception: Reception) -> PendingVerdict {
         let (reply, verdict) = oneshot::channel();
-        let _ = self.0.send((caller.format_sender(), Operation::Add(reception, reply)));
+        let _ = self.0.send((caller.format_sender(), Operation::Add(Box::new(reception), reply)));
         verdict
     }
 
@@ -89,7 +89,7 @@ impl Writer {
             match operation {
                 Operation::Add(reception, reply) => {
                     receptions
-                        .push(Reception { issue_time: self.find_issue_time(sender, &reception.frame), ..reception });
+                        .push(Reception { issue_time: self.find_issue_time(sender, &reception.frame), ..*reception });
                     verdict_replies.push(reply);
                 }
                 Operation::Claim(claim, reply) => claims.push((claim, reply)),

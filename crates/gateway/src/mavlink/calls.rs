@@ -64,6 +64,7 @@ pub struct Reception {
     /// As in [`super::link::Link`].
     pub sequence_reset_time: SystemTime,
     pub sequence_wrap_time: SystemTime,
+    pub forward_wrap_time: SystemTime,
     /// An upper bound, or 0 for a client that does not answer pings.
     pub round_trip_time: Duration,
     /// Whether the sender can't have seen the receiver's own acknowledgement of an equal frame yet.

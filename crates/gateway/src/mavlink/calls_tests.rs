@@ -33,6 +33,7 @@ fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) ->
         link_start_time: SystemTime::UNIX_EPOCH,
         sequence_reset_time: SystemTime::UNIX_EPOCH,
         sequence_wrap_time: SystemTime::UNIX_EPOCH,
+        forward_wrap_time: SystemTime::UNIX_EPOCH,
         round_trip_time: Duration::ZERO,
         precedes_acknowledgement: false,
         previous_on_link: None,
@@ -512,4 +513,42 @@ fn retry_of_a_fuel_cut_is_new_without_its_first_frame() {
         reject_repeat(&mut log, create_fuel_cut(2, 1, 9000));
         assert_eq!(add_frame(&mut log, create_fuel_cut(sequence, confirmation, 11_000)), Some(expected));
     }
+}
+
+#[test]
+fn second_overtaken_setpoint_is_no_new_call() {
+    let mut log = create_log(&[create_setpoint(3300, 9, 0, 100)]);
+    for (digest, sequence, time_ms) in [(3100, 7, 1000), (3200, 8, 1001)] {
+        assert_eq!(
+            add_frame(&mut log, create_setpoint(digest, sequence, 0, time_ms)),
+            Some((time_ms, Role::Untraceable))
+        );
+    }
+}
+
+#[test]
+fn retries_with_a_shared_counter_do_not_renew_the_window() {
+    let release = MavCmd::MAV_CMD_DO_GRIPPER;
+    let create_retry = |index: u8| {
+        let retry = create_action(release, index.wrapping_mul(250), 500 * u64::from(index));
+        Reception { forward_wrap_time: retry.frame.arrival_time, ..retry }
+    };
+    let mut log = create_log(&[create_action(release, 0, 0), create_rearm(release, 250, 500)]);
+    for index in 2..=10 {
+        reject_repeat(&mut log, create_retry(index));
+    }
+    assert_eq!(add_frame(&mut log, create_retry(11)), Some((5500, Role::Original)));
+}
+
+#[test]
+fn retry_of_a_third_fuel_cut_is_new_at_a_replica_that_received_no_copies() {
+    let cut = MavCmd::MAV_CMD_USER_1;
+    let mut calls =
+        [create_fuel_cut(0, 0, 0), create_rearm(cut, 0, 500), create_fuel_cut(0, 0, 1000), create_rearm(cut, 0, 1500)];
+    calls[3].frame.digest += 1;
+    let mut log = create_log(&calls.map(|call| move_to_new_run(call, 0, call.frame.id as u16)));
+    let [first, retry] = [2000, 3000].map(|time_ms| move_to_new_run(create_fuel_cut(0, 0, time_ms), 1, time_ms as u16));
+    assert_eq!(add_frame(&mut log, first), None);
+    let retry = Reception { previous_fuel_cut: Some(first.frame), ..retry };
+    assert_eq!(add_frame(&mut log, retry), Some((3000, Role::Original)));
 }

@@ -30,9 +30,14 @@ pub struct Link {
     pub start_time: SystemTime,
     /// When the client's sequence numbers last started from 0, which is a new run, or the Unix epoch if the port never saw that.
     pub sequence_reset_time: SystemTime,
-    /// When they were last 0 or can have wrapped at 256, or the Unix epoch.
+    /// When they were last 0, or can have restarted or wrapped at 256, or the Unix epoch.
     pub sequence_wrap_time: SystemTime,
+    /// When they last wrapped at a frame that was neither delayed nor duplicated, or the Unix epoch.
+    pub forward_wrap_time: SystemTime,
     pub round_trips: RoundTrips,
+    /// The sequence numbers and arrival times of the latest frames, newest first.
+    arrivals: VecDeque<(u8, SystemTime)>,
+    first_arrival_time: SystemTime,
     next_sequence: u8,
     /// The commands and the gaps, newest first.
     history: VecDeque<Observation>,
@@ -46,7 +51,10 @@ impl Link {
             start_time,
             sequence_reset_time,
             sequence_wrap_time: SystemTime::UNIX_EPOCH,
+            forward_wrap_time: SystemTime::UNIX_EPOCH,
             round_trips: RoundTrips::default(),
+            arrivals: VecDeque::new(),
+            first_arrival_time: time,
             next_sequence: 0,
             history: VecDeque::new(),
         }
@@ -55,16 +63,31 @@ impl Link {
     /// `content` is `None` unless the frame is a command.
     pub fn add_frame(&mut self, sequence: u8, content: Option<Content>, time: SystemTime) {
         let distance = sequence.wrapping_sub(std::mem::replace(&mut self.next_sequence, sequence.wrapping_add(1)));
-        if sequence <= MAX_FIRST_SEQUENCE && distance > MAX_FIRST_SEQUENCE {
+        // A client that numbers its frames to many aircraft with one counter leaves gaps, also where that counter wraps.
+        let run_start_time = self.sequence_reset_time.max(self.first_arrival_time);
+        let run_history = self.iter_recent(time).filter(|observation| observation.time > run_start_time);
+        let skipped_count: usize = run_history.map(|observation| usize::from(observation.missing_count)).sum();
+        if sequence <= MAX_FIRST_SEQUENCE && usize::from(distance) > usize::from(MAX_FIRST_SEQUENCE) + skipped_count {
             self.sequence_reset_time = time;
         }
         // A frame that goes back a little was reordered or duplicated.
         let missing_count = if usize::from(u8::MAX - distance) < MAX_HISTORY_LENGTH { 0 } else { distance };
-        // A client that numbers its frames to many aircraft with one counter can skip almost a whole cycle.
-        let may_skip_cycle = missing_count != distance && self.count_missing_frames(time) > MAX_HISTORY_LENGTH;
+        // A restart or a shared counter can also skip almost a whole cycle, but only a delayed frame has left a gap.
+        let may_be_delayed = distance == u8::MAX || self.has_gap_at(sequence, time);
+        let may_skip_cycle =
+            missing_count != distance && (!may_be_delayed || self.count_missing_frames(time) > MAX_HISTORY_LENGTH);
         if sequence <= missing_count || may_skip_cycle {
             self.sequence_wrap_time = time;
+            let may_be_duplicate = self
+                .arrivals
+                .iter()
+                .any(|&(other, arrival_time)| other == sequence && is_within(arrival_time, time, HISTORY_DURATION));
+            if !self.arrivals.is_empty() && (missing_count == distance || !(may_be_delayed || may_be_duplicate)) {
+                self.forward_wrap_time = time;
+            }
         }
+        self.arrivals.push_front((sequence, time));
+        self.arrivals.truncate(2 * MAX_HISTORY_LENGTH);
         if missing_count > 0 || content.is_some() {
             self.history.push_front(Observation { time, missing_count, sequence, content });
             self.history.truncate(MAX_HISTORY_LENGTH);
@@ -73,6 +96,11 @@ impl Link {
 
     fn iter_recent(&self, now: SystemTime) -> impl Iterator<Item = &Observation> {
         self.history.iter().filter(move |observation| is_within(observation.time, now, HISTORY_DURATION))
+    }
+
+    /// Returns whether a recent frame has skipped `sequence`.
+    fn has_gap_at(&self, sequence: u8, now: SystemTime) -> bool {
+        self.iter_recent(now).any(|later| (1..=later.missing_count).contains(&later.sequence.wrapping_sub(sequence)))
     }
 
     /// Returns how many of the client's recent frames the port has not received.
@@ -122,6 +150,59 @@ mod tests {
                 expected,
                 "{first}, {second}"
             );
+        }
+    }
+
+    /// Returns whether the last of `sequences`, which arrive 100 ms apart, counts as a reset, a wrap and a shared counter's wrap.
+    fn classify_last_sequence(sequences: &[u8]) -> (bool, bool, bool) {
+        let mut time = NOW + Duration::from_secs(1);
+        let mut link = Link::new(sequences[0], time);
+        link.add_frame(sequences[0], None, time);
+        for &sequence in &sequences[1..] {
+            time += Duration::from_millis(100);
+            link.add_frame(sequence, None, time);
+        }
+        (link.sequence_reset_time == time, link.sequence_wrap_time == time, link.forward_wrap_time == time)
+    }
+
+    #[test]
+    fn wrap_of_a_shared_counter_is_no_reset() {
+        for (sequences, expected) in [
+            (&[240, 250, 2][..], false),
+            (&[0, 86, 172, 2], false),
+            (&[0, 12, 24, 0], true),
+            (&[200, 201, 0], true),
+            (&[0, 40, 0, 40, 0], true),
+        ] {
+            assert_eq!(classify_last_sequence(sequences).0, expected, "{sequences:?}");
+        }
+    }
+
+    #[test]
+    fn lower_sequence_number_starts_a_cycle_unless_it_was_skipped() {
+        for (sequences, expected) in [
+            (&[0, 240][..], true),
+            (&[0, 240, 224], true),
+            (&[1, 2, 3, 1], true),
+            (&[1, 3, 5, 1], true),
+            (&[0, 2, 1], false),
+            (&[0, 3, 2, 1], false),
+            (&[0, 2, 2], false),
+        ] {
+            assert_eq!(classify_last_sequence(sequences).1, expected, "{sequences:?}");
+        }
+    }
+
+    #[test]
+    fn delayed_or_duplicated_frame_is_no_wrap_of_a_shared_counter() {
+        for (sequences, expected) in [
+            (&[0, 250][..], true),
+            (&[0, 120, 240, 104], true),
+            (&[0, 1, 2, 1], false),
+            (&[99, 102, 100], false),
+            (&[0, 2, 1], false),
+        ] {
+            assert_eq!(classify_last_sequence(sequences).2, expected, "{sequences:?}");
         }
     }
 

@@ -181,6 +181,7 @@ impl Port {
         let may_follow_timeout = !round_trip_time.is_zero() && link.may_follow_timeout((command, digest), time);
         let previous_on_link = link.find_previous_command(command, time);
         let (sequence_reset_time, sequence_wrap_time) = (link.sequence_reset_time, link.sequence_wrap_time);
+        let forward_wrap_time = link.forward_wrap_time;
         drop(link);
         let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
         // A second acknowledgement would put the client one behind for good. If the first is lost, it retransmits.
@@ -221,6 +222,7 @@ impl Port {
             link_start_time,
             sequence_reset_time,
             sequence_wrap_time,
+            forward_wrap_time,
             round_trip_time,
             precedes_acknowledgement,
             previous_on_link,

@@ -216,7 +216,11 @@ impl<'a> EqualCall<'a> {
                 && entry.is_rejected_repeat()
                 && is_within(entry.frame.arrival_time, frame.arrival_time, RETRY_SERIES_WINDOW)
         });
-        if reception.link_start_time.max(reception.sequence_reset_time) <= rejected.arrival_time {
+        let run_start_time = reception.link_start_time.max(reception.sequence_reset_time);
+        // A counter that many aircraft share returns to the number of `rejected` with the retries themselves.
+        let has_completed_cycle =
+            reception.forward_wrap_time > rejected.arrival_time && frame.shares_link_with(rejected);
+        if run_start_time <= rejected.arrival_time && !has_completed_cycle {
             return rejections
                 .all(|entry| entry.frame.sequence != rejected.sequence || frame.is_in_window_of(&entry.frame));
         }
@@ -441,7 +445,10 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
         let is_same_cycle = other.address == frame.address && cycle_start_time <= other.arrival_time;
         other.command != frame.command || (is_setpoint && (frame.confirmation > 0 || is_same_cycle))
     };
-    let successor = log.entries.iter().filter(|entry| entry.is_successor_of(&frame)).rfind(is_decisive);
+    // A setpoint that was itself overtaken must not hide the later one.
+    let is_comparable = |entry: &&Entry| entry.call.role != Role::Untraceable || frame.is_overtaken_by(&entry.frame);
+    let successors = log.entries.iter().filter(|entry| entry.is_successor_of(&frame));
+    let successor = successors.filter(is_comparable).rfind(is_decisive);
     match successor.filter(|successor| frame.is_overtaken_by(&successor.frame)) {
         Some(successor) if !needs_acknowledgement(reception, successor) => None,
         Some(_) => create_entry(Role::Untraceable),

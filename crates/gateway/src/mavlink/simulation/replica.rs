@@ -196,6 +196,7 @@ impl Simulation {
             link_start_time: link.start_time,
             sequence_reset_time: link.sequence_reset_time,
             sequence_wrap_time: link.sequence_wrap_time,
+            forward_wrap_time: link.forward_wrap_time,
             round_trip_time,
             precedes_acknowledgement,
             previous_on_link: link.find_previous_command(command, time),
