@@ -10,3 +10,5 @@
 
 **Failed attempts.** With `sequence_wrap_time`, a rejected call's duplicate executed (6 of 20,000 seeds). Taking over 32 missing frames as evidence of a shared counter let delayed
 frames execute too (5 of 30,000). None of 30,000 fails now.
+
+**Cost.** At steps of 120, 240 and 250 the retries succeed after about 4.2 s. On e265c804 they took 2.6 s at most.
