@@ -105,6 +105,8 @@ pub struct Surface {
     /// The records that a minority has sent, oldest first, each with a bit for each lane.
     candidates: ArrayVec<(Frame, Digest, u8), MAX_CANDIDATE_COUNT>,
     recent_outputs: u64,
+    /// How many frames a lane's seed is ahead of the stored summary, in its epoch. They don't count as missed.
+    unstored_frame_count: u64,
     clock_frame: Frame,
     /// The bound of the earlier starts' frames, until this one's first output.
     inherited_frame: Option<Frame>,
@@ -135,6 +137,7 @@ impl Surface {
             last_token: start_time_us,
             candidates: ArrayVec::new(),
             recent_outputs: 0,
+            unstored_frame_count: 0,
             clock_frame,
             inherited_frame: inherited_frame.filter(|&frame| frame > Frame(0)),
             untimed_frame: None,
@@ -216,7 +219,12 @@ impl Surface {
         if let Some(seed) = request.seed.filter(needs_seed) {
             (self.memory.summary, self.memory.mark) = (Some(seed), self.memory.mark.max(seed.history.mark));
             self.memory.revision += 1;
+            self.unstored_frame_count = 0;
             self.begin_next_epoch(EpochCause::Seeded);
+        } else if let Some((seed, own)) = request.seed.zip(self.memory.summary)
+            && seed.epoch == own.epoch
+        {
+            self.unstored_frame_count = self.unstored_frame_count.max(seed.frame.count_since(own.frame));
         }
         let first_request_ns = *self.first_request_ns.get_or_insert(arrival_ns);
         if let Some(closure) = request.closure.filter(|closure| arrival_ns < closure.deadline_ns) {
@@ -335,7 +343,8 @@ impl Surface {
         let age_frames = last_frame.map_or(1, |last_frame| summary.frame.count_since(last_frame));
         let earlier_outputs = if last_frame.is_some() { self.recent_outputs } else { u64::MAX };
         self.recent_outputs = earlier_outputs.unbounded_shl(age_frames.min(64) as u32) | 1;
-        (memory.summary, memory.missed_count) = (Some(summary), memory.missed_count + age_frames - 1);
+        let missed_count = (age_frames - 1).saturating_sub(std::mem::take(&mut self.unstored_frame_count));
+        (memory.summary, memory.missed_count) = (Some(summary), memory.missed_count + missed_count);
         (self.clock_frame, self.inherited_frame, self.untimed_frame) = (summary.frame, None, None);
         self.note_used_frame(summary.frame);
         self.candidates.retain(|(frame, ..)| *frame > summary.frame);

@@ -163,8 +163,9 @@ impl Lane {
         let last_output = summary.filter(|summary| !summary.is_migrated());
         let (outputs, missed_count) = report.zip(last_output).map_or_else(Default::default, |(report, last)| {
             // Only the surface knows which frames it took: the other lanes may move it without this one.
+            let output_frame = last.frame.max(self.link.get_last_output_frame());
             let confirmed_count =
-                if report.is_safe() { frame.min(report.clock_frame).count_since(last.frame + 1) } else { 0 };
+                if report.is_safe() { frame.min(report.clock_frame).count_since(output_frame + 1) } else { 0 };
             (RecentFrames { latest: last.frame, mask: report.recent_outputs }, report.missed_count + confirmed_count)
         });
         // The report may be some frames old, and this lane's applications stand in for the outputs since.

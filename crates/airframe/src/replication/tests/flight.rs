@@ -28,6 +28,8 @@ pub struct Flight {
     pub outcomes: Vec<(CommandAction, ExecutionStatus)>,
     pub report: Option<SurfaceReport>,
     pub has_setpoints: bool,
+    /// The `seed` of the lane's requests.
+    pub seed: Option<Summary>,
     /// That of giving up a command whose actuation was declined.
     pub expiry_probability: f64,
     history: SetpointHistory,
@@ -49,6 +51,7 @@ impl Flight {
             outcomes: Vec::new(),
             report: None,
             has_setpoints: true,
+            seed: None,
             expiry_probability: 0.1,
             history: SetpointHistory::default(),
             setpoints: BTreeMap::new(),
@@ -196,7 +199,7 @@ impl Flight {
             epoch,
             is_epoch_expired: false,
             marked_through: Frame(0),
-            seed: None,
+            seed: self.seed,
             closure: None,
         };
         airframe.queue_lane_message(0, LaneMessage::Request(request));

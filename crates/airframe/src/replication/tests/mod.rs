@@ -641,6 +641,21 @@ fn killed_surface_counts_no_applied_frame_as_missed() {
     check_missed_count_after_restart(Restart::Process);
 }
 
+#[test]
+fn surface_counts_no_reported_frame_as_missed_after_a_power_cut() {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    flight.has_setpoints = false;
+    flight.advance_time(1700);
+    flight.seed = flight.report.as_ref().unwrap().summary;
+    flight.world.stop_host(AIRFRAME_HOST, Restart::KeptDisk);
+    flight.advance_time(200);
+    flight.world.start_hosts();
+    flight.advance_time(500);
+    let missed_count = flight.report.unwrap().missed_count;
+    // Up to 9 outputs follow the last report.
+    assert!((10..=12 + 9).contains(&missed_count), "missed_count is {missed_count} after an outage of 10 frames");
+}
+
 /// An expected failure: see journal/bug-393-power-cut-inflates-missed-count.md.
 #[test]
 #[should_panic = "missed_count is"]

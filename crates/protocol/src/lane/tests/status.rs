@@ -42,6 +42,16 @@ fn p5_safe_state_of_a_surface_that_restarts_on_an_older_summary_follows_its_last
 }
 
 #[test]
+fn reported_outputs_are_not_missed_after_the_surface_restarts_on_an_older_summary() {
+    let (mut lane, mut process, _) = start_flying_lane();
+    process.set_frame(FRAME + 4);
+    let restarted =
+        SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 4, ..create_moved_report(FRAME - 40) };
+    deliver_report(&mut lane, &mut process, &restarted);
+    assert_eq!(lane.describe_surface(FRAME + 4).missed_count, 3);
+}
+
+#[test]
 fn frames_with_a_record_count_as_missed_only_on_the_surface_s_word() {
     let (mut lane, mut process, report) = start_flying_lane();
     for frame in (1..=100).map(|offset| FRAME + offset) {
