@@ -22,6 +22,13 @@ A later series, by the same method and with the same verdicts:
 | 829db40 | 0; 0; 39 | 0.41; 0.36; 0.39 | 16.5; 14.5; 17.3 | 38; 32; 44 | 464; 427; 524 |
 | 92e76f5 | 0; 0; 0 | 0.40; 0.40; 0.39 | 17.4; 18.1; 17.8 | 32; 40; 38 | 462; 502; 501 |
 
+A third, likewise. The CPU time is about 3% higher.
+
+| Commit | Missed of 600,000 frames | Frame p50, ms | Uplink p50, ms | Uplink p99, ms | CPU per aircraft-frame, µs |
+|---|---|---|---|---|---|
+| 829db40 | 0; 0; 0 | 0.34; 0.34; 0.34 | 14.7; 14.6; 13.1 | 34; 28; 30 | 401; 390; 391 |
+| 3db167f | 0; 0; 0 | 0.35; 0.34; 0.35 | 15.3; 14.4; 14.8 | 31; 29; 30 | 407; 400; 405 |
+
 ## Six hosts
 
 The same scenario with 48 aircraft and 283 commands, on six hosts that have five cores each of that machine and share its disk and its loopback interface:
