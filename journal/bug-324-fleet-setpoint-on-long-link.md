@@ -12,4 +12,4 @@ let a setpoint execute long after an outage.
 
 **Test.** `test_group_setpoint_expires_in_the_tab_only_without_replies`. The script `fleet_setpoint_expires_on_long_link` now compares each arrival with the command's own `ttl_ms`, and not with 10 s.
 
-**Cost.** The last aircraft of a group can get its setpoint more than 10 s after the confirmation. After a reload nothing is extended, since the page can't know what was sent.
+**Cost.** The last aircraft of a group can get its setpoint more than 10 s after the confirmation. For a reload, see [bug 452](bug-452-reload-expires-group-setpoint.md).

@@ -473,3 +473,39 @@ def test_group_setpoint_expires_in_the_tab_only_without_replies(
             route.fulfill(json=body | {"state": "executed", "reason": None})
     assert sum(time_ms > 0 for time_ms in remaining_times_ms) == expected_unexpired_count
     assert max(remaining_times_ms) == 10_000
+
+
+@pytest.mark.parametrize("is_duplicate", [False, True])
+def test_reload_extends_only_setpoints_without_an_attempt(fleet, gateway, page, is_duplicate):
+    template, routes = fleet.send_request("aircraft")["aircraft"][0], []
+    statuses = [template | {"number": number} for number in range(15)]
+    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": statuses}))
+    page.route("**/v1/aircraft/*/commands", lambda route: routes.append(route))
+    page.add_init_script("AbortSignal.timeout = () => undefined")
+    page.evaluate("AbortSignal.timeout = () => undefined; location.hash = '#/'")
+    expect(page.get_by_label("Select aircraft 14")).to_be_attached()
+    page.get_by_role("button", name="Select matches").click()
+    page.get_by_text("Send a setpoint to 15 selected aircraft").click()
+    enter_text(page, "Heading (°)", "95")
+    page.get_by_role("button", name="Send", exact=True).click()
+    wait_until(lambda: page.wait_for_timeout(20) or len(routes) == 3, "3 requests")
+    sent_ids = {routes.pop().request.post_data_json["id"] for _ in range(3)}
+    if is_duplicate:
+        stored_values = page.evaluate("JSON.stringify({...sessionStorage})")
+        page.add_init_script(f"Object.assign(sessionStorage, {stored_values})")
+    page.reload()
+    extended_ids = set()
+    for round_index in range(5):
+        wait_until(lambda: page.wait_for_timeout(20) or len(routes) == 3, "3 requests")
+        if round_index == 0:
+            gateway.stop_clock()
+            now_ms = page.evaluate("import('/console/connection.js').then((module) => module.getGatewayTimeMs())")
+            advance_stopped_clock(page, routes[0].request.post_data_json["issued_at_ms"] + 7000 - now_ms)
+        for route in [routes.pop() for _ in range(3)]:
+            body = route.request.post_data_json
+            assert not body["is_new_id"]
+            if body["ttl_ms"] > 10_000:
+                extended_ids.add(body["id"])
+            route.fulfill(json=body | {"state": "executed", "reason": None})
+    assert not extended_ids & sent_ids
+    assert len(extended_ids) == (0 if is_duplicate else 9)

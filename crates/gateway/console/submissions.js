@@ -43,6 +43,11 @@ function getIssueTimeMs(previousMs) {
   return previousMs - nowMs < MAX_CLOCK_CORRECTION_MS ? Math.max(nowMs, previousMs + 1) : nowMs;
 }
 
+function isReload() {
+  const [navigation] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  return navigation?.type === "reload";
+}
+
 /** @param {number} issuedAtMs */
 function hasExpired(issuedAtMs, ttlMs = TTL_MS) {
   return getGatewayTimeMs() > issuedAtMs + ttlMs;
@@ -124,6 +129,21 @@ export function createSubmissionStore(operator, handleChange, signal) {
   let maxStoredCount = Infinity;
   let unstoredCount = 0;
   let isStorageStale = false;
+  // It is empty while a page runs, so a duplicate of the tab inherits no ID.
+  const unsentStorage = openStoredValue(operator, "unsent", /** @type {string[]} */ ([]));
+  /** The IDs from before a reload that have had no attempt. */
+  const unsentIds = new Set(isReload() ? unsentStorage.loadValue() : []);
+  unsentStorage.storeValue([]);
+
+  /** @param {Submission} submission */
+  function isUnsent({ attemptCount, request }) {
+    return attemptCount === 0 || unsentIds.has(request.id);
+  }
+
+  /** A page in the back/forward cache may resume, and send them. @param {PageTransitionEvent} event */
+  function storeUnsentIds({ persisted }) {
+    if (!persisted) unsentStorage.storeValue(submissions.filter(isUnsent).map(({ request }) => request.id));
+  }
 
   /** A fuel cut, and any command that it waits behind, must not wait for a setpoint to the whole fleet.
    * @template T @param {Submission} submission @param {boolean} isDelivery @param {() => Promise<T>} runTask */
@@ -177,9 +197,9 @@ export function createSubmissionStore(operator, handleChange, signal) {
   /** On a long link, a setpoint to the whole fleet takes longer than `TTL_MS` to send. `ttl_ms` is part of the body's
    * comparison, so it changes only before the first attempt. @param {number} acceptedAircraft whose command got a reply */
   function extendUnsentSetpoints(acceptedAircraft) {
-    const expiring = submissions.filter(
-      ({ aircraft, request, attemptCount }) =>
-        attemptCount === 0 &&
+    const unsent = submissions.filter(isUnsent);
+    const expiring = unsent.filter(
+      ({ aircraft, request }) =>
         aircraft !== acceptedAircraft &&
         !urgentAircraft.has(aircraft) &&
         request.ttl_ms + TTL_EXTENSION_MS <= MAX_TTL_MS &&
@@ -195,6 +215,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     // Only the first attempt can vouch that no gateway and no aircraft has seen the ID.
     const createBody = () => {
       submission.attemptCount += 1;
+      unsentIds.delete(submission.request.id);
       return { ...submission.request, is_new_id: submission.attemptCount === 1 };
     };
     try {
@@ -389,6 +410,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
 
   resumeSubmissions();
   addEventListener("pagehide", writeStorage, { signal });
+  addEventListener("pagehide", storeUnsentIds, { signal });
   signal.addEventListener("abort", writeStorage);
   return {
     listSubmissions: () => submissions.filter(({ isDismissed }) => !isDismissed),

@@ -175,9 +175,9 @@ fn describe_fault(status: &AircraftStatus, process: Process) -> &'static str {
         Role::Sensor(index) if flags.invalid >> index & 1 == 1 => "is faulty: its samples are invalid",
         Role::Sensor(index) if flags.frozen >> index & 1 == 1 => "is faulty: its values are frozen",
         Role::Sensor(_) => "is faulty: it disagrees with the other sensors",
-        Role::Surfaces => "is faulty: it gets no report from the surface, or the computers don't hear it",
-        Role::DiscreteActuator => "is faulty: its device does not reply, or the computers don't hear it",
-        Role::Controller(_) => "is faulty: the other computers don't hear it",
+        Role::Surfaces => "is faulty: it gets no report from the surface, or it is partitioned from the bus",
+        Role::DiscreteActuator => "is faulty: its device does not reply, or it is partitioned from the bus",
+        Role::Controller(_) => "is faulty: it is partitioned from the bus",
         _ => "is faulty",
     }
 }

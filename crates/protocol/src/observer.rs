@@ -47,6 +47,8 @@ pub struct Observer {
     repair_frame: Frame,
     /// For each peer, the first of the frames in which it has not been heard, and their number.
     silences: [Option<(Frame, u16)>; Process::PEER_COUNT],
+    /// For each computer, the frames since its last message. Unlike `silences`, they cause no observation.
+    unheard_frame_counts: [u16; Process::PEER_COUNT],
     /// The subjects of each condition.
     subjects: [ProcessSet; Condition::COUNT],
     /// The first frame, the frame after the last, and the number of missed frames.
@@ -97,6 +99,7 @@ impl Observer {
             _ => {}
         }
         self.silences[sender.get_index()] = None;
+        self.unheard_frame_counts[sender.get_index()] = 0;
         self.set_condition(Silent, sender, false, frame);
     }
 
@@ -170,7 +173,13 @@ impl Observer {
     }
 
     pub fn get_silent_peers(&self) -> ProcessSet {
-        self.subjects[Silent as usize]
+        let mut peers = self.subjects[Silent as usize];
+        for computer in Process::COMPUTERS {
+            if self.unheard_frame_counts[computer.get_index()] >= PROBE_TIMEOUT_FRAMES {
+                peers.insert_process(computer);
+            }
+        }
+        peers
     }
 
     pub fn set_own_condition(&mut self, condition: Condition, is_active: bool) {
@@ -183,6 +192,10 @@ impl Observer {
     pub fn finish_interval(&mut self, interval_frames: u16) {
         let Some(frame) = self.frame else { return };
         self.bucket_levels.iter_mut().for_each(|level| *level = level.saturating_sub(interval_frames));
+        for computer in Process::COMPUTERS.into_iter().filter(|&computer| computer != self.process) {
+            let frame_count = &mut self.unheard_frame_counts[computer.get_index()];
+            *frame_count = frame_count.saturating_add(interval_frames);
+        }
         let is_over =
             |&mut (first, end, _): &mut (Frame, Frame, u64)| frame > (end + RUN_GAP_FRAMES).min(first + MAX_RUN_FRAMES);
         if let Some((first, end, count)) = self.missed_run.take_if(|run| self.has_flown && is_over(run)) {

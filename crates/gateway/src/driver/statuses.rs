@@ -5,6 +5,7 @@
 
 use gerrow_protocol::message::FrameRecord;
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, JournalSummary, Uplink};
+use gerrow_record::Epoch;
 
 use crate::inbox::TimedStatus;
 use crate::status::{advance_status, has_changed};
@@ -14,6 +15,8 @@ use crate::{AircraftLink, MILLISECOND_NS};
 const HANDOVER_NS: i64 = 1000 * MILLISECOND_NS;
 /// `unreachable` waits this much longer, since a lane's first answer takes a ground round trip of up to 1.4 s.
 const UNREACHABLE_DELAY_NS: i64 = 500 * MILLISECOND_NS;
+/// After an aircraft's first answer, the others have this long, which covers jitter and three lost challenges.
+const ANSWER_TIMEOUT_NS: i64 = 600 * MILLISECOND_NS;
 /// The estimate of the frame time lags by less. A record that is further ahead is from before the time went back.
 const MAX_RECORD_LEAD_NS: i64 = 500 * MILLISECOND_NS;
 
@@ -26,6 +29,10 @@ struct Row {
     latest: Option<TimedStatus>,
     /// It stays while the aircraft is unreachable.
     newest_record: Option<FrameRecord>,
+    /// The epoch of the latest `missed_frame_count`.
+    counter_epoch: Option<Epoch>,
+    /// On a long ground link, the handover lasts until this time.
+    answer_deadline_ns: i64,
 }
 
 pub struct StatusTable {
@@ -44,11 +51,22 @@ impl StatusTable {
 
     /// Takes a status of this replica's state machine. Returns the status to show, if there is a new one.
     pub fn observe_own_status(&mut self, mut current: TimedStatus) -> Option<&TimedStatus> {
-        if let Some(previous) = &self.rows[current.index].latest {
+        let row = &mut self.rows[current.index];
+        let has_answer = current.status.processes.iter().any(|process| process.age_ns.is_some());
+        if !has_answer && current.time_ns < self.handover_end_ns + UNREACHABLE_DELAY_NS {
+            row.answer_deadline_ns = current.time_ns + ANSWER_TIMEOUT_NS;
+        }
+        let lacks_answer = current.status.processes.iter().any(|process| process.age_ns.is_none());
+        let awaits_answers = has_answer && lacks_answer && current.time_ns < row.answer_deadline_ns;
+        if let Some(previous) = &row.latest {
             let previous = advance_status(previous.status.clone(), current.time_ns - previous.time_ns);
             inherit_status(&mut current.status, &previous);
+            if get_counter_epoch(&current.status).is_none_or(|epoch| Some(epoch) == row.counter_epoch) {
+                current.status.missed_frame_count = current.status.missed_frame_count.max(previous.missed_frame_count);
+            }
             let delay_ns = if current.status.mode == AircraftMode::Unreachable { UNREACHABLE_DELAY_NS } else { 0 };
-            let is_inherited = current.time_ns < self.handover_end_ns + delay_ns && !previous.mode.is_initial();
+            let is_inherited =
+                (awaits_answers || current.time_ns < self.handover_end_ns + delay_ns) && !previous.mode.is_initial();
             if is_inherited && has_changed(&previous, &current.status) {
                 return None;
             }
@@ -58,10 +76,11 @@ impl StatusTable {
 
     /// Returns the status to show, unless a later one is known.
     pub fn observe_status(&mut self, mut current: TimedStatus) -> Option<&TimedStatus> {
-        let Row { latest, newest_record } = &mut self.rows[current.index];
+        let Row { latest, newest_record, counter_epoch, .. } = &mut self.rows[current.index];
         if latest.as_ref().is_some_and(|latest| latest.time_ns > current.time_ns) {
             return None;
         }
+        *counter_epoch = get_counter_epoch(&current.status).or(*counter_epoch);
         let AircraftStatus { frame_time_ns, surfaces, .. } = &mut current.status;
         // A lane that returns from a pause or a partition first reports the record that it had before.
         if let Some(record) = surfaces.as_mut().and_then(|report| report.applied.as_mut()) {
@@ -78,6 +97,10 @@ impl StatusTable {
     }
 }
 
+fn get_counter_epoch(status: &AircraftStatus) -> Option<Epoch> {
+    status.surfaces.as_ref()?.get_counter_epoch()
+}
+
 /// Fills in what `current` lacks because its state machine has not heard a process.
 fn inherit_status(current: &mut AircraftStatus, previous: &AircraftStatus) {
     let mut lanes = current.processes.iter().filter(|process| process.process.get_lane().is_some());
@@ -89,7 +112,6 @@ fn inherit_status(current: &mut AircraftStatus, previous: &AircraftStatus) {
             (process.age_ns, process.pid) = (earlier.age_ns, earlier.pid);
         }
     }
-    current.missed_frame_count = current.missed_frame_count.max(previous.missed_frame_count);
 }
 
 #[cfg(test)]
@@ -113,6 +135,42 @@ mod tests {
             let status = AircraftStatus { surfaces, frame_time_ns, ..create_healthy_status() };
             let shown = table.observe_status(TimedStatus { index: 0, status, time_ns: 0 }).unwrap().status.clone();
             assert_eq!(shown.surfaces.unwrap().applied.unwrap().frame, Frame(expected));
+        }
+    }
+
+    #[test]
+    fn new_leader_shows_a_process_as_silent_only_a_timeout_after_the_first_answer() {
+        for (last_unanswered_ms, end_ms) in [(0, 1000), (1200, 1800)] {
+            let mut table = StatusTable::new(1);
+            let create_timed = |silent_count, time_ms: i64| {
+                let mut status = create_healthy_status();
+                for process in status.processes.iter_mut().take(silent_count) {
+                    (process.health, process.age_ns) = (Health::Silent, None);
+                }
+                TimedStatus { index: 0, status, time_ns: time_ms * MILLISECOND_NS }
+            };
+            table.observe_status(create_timed(0, 0));
+            table.start_handover(0);
+            assert!(table.observe_own_status(create_timed(usize::MAX, last_unanswered_ms)).is_none());
+            assert!(table.observe_own_status(create_timed(1, end_ms - 1)).is_none(), "end_ms {end_ms}");
+            assert!(table.observe_own_status(create_timed(1, end_ms)).is_some(), "end_ms {end_ms}");
+        }
+    }
+
+    #[test]
+    fn missed_frame_count_is_inherited_only_within_its_epoch() {
+        let mut table = StatusTable::new(1);
+        let (mut report, summary): (LaneReport, _) = postcard::from_bytes(&[0; 1024]).unwrap();
+        report.summary = Some(summary);
+        for (epoch, count, expected) in [(1, 400, 400), (1, 390, 400), (2, 150, 150), (2, 140, 150)] {
+            (report.first_epoch, report.summary.as_mut().unwrap().epoch) = (Some(Epoch(epoch)), Epoch(epoch));
+            let status = AircraftStatus {
+                surfaces: Some(report.clone()),
+                missed_frame_count: Some(count),
+                ..create_healthy_status()
+            };
+            let shown = table.observe_own_status(TimedStatus { index: 0, status, time_ns: 0 }).unwrap();
+            assert_eq!(shown.status.missed_frame_count, Some(expected));
         }
     }
 

@@ -31,7 +31,7 @@ pub struct Heartbeat {
     pub synchronized: bool,
     /// Set in the last heartbeat of a process that stops in order.
     pub is_stopping: bool,
-    /// The peers that a computer currently observes as silent.
+    /// The peers that the process currently observes as silent. A sensor or an actuator names only computers.
     pub silent_peers: ProcessSet,
     pub report: RoleReport,
     pub observations: ObservationPage,
@@ -96,6 +96,12 @@ impl LaneReport {
 
     pub fn has_flown(&self) -> bool {
         self.summary.is_some()
+    }
+
+    /// Returns `first_epoch` once the surface has applied an output in or after it. It identifies the memory that holds
+    /// `missed_count`.
+    pub fn get_counter_epoch(&self) -> Option<Epoch> {
+        self.first_epoch.filter(|&first_epoch| self.summary.is_some_and(|summary| summary.epoch >= first_epoch))
     }
 
     /// Returns the faults of the recent records and of `applied`, which this lane may only have learned of.

@@ -17,6 +17,8 @@ const LINK_TIMEOUT_NS: i64 = 500 * MILLISECOND_NS;
 const FIRST_CONTACT_TIMEOUT_NS: i64 = 5000 * MILLISECOND_NS;
 /// The computers have heard a process that resumes or restarts at most this long after the gateway has.
 const RESUMPTION_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
+/// A process may hear a computer only in reply to a clock probe. This exceeds the longest interval between two.
+const PROBE_DELAY_NS: i64 = 10_000 * MILLISECOND_NS;
 
 fn get_silence_timeout_ns(process: Process) -> i64 {
     get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 7 / 2
@@ -54,13 +56,23 @@ pub struct Monitor {
     /// When a lane that has started last reported that the surface flies.
     last_flying_ns: Option<i64>,
     missed_frame_count: Option<u64>,
+    /// The [`LaneReport::get_counter_epoch`] of `missed_frame_count`.
+    counter_epoch: Option<Epoch>,
 }
 
 impl Monitor {
     pub fn new(topology: Topology, boot: BootId) -> Self {
         let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
         let peers = std::array::from_fn(|_| Peer { challenge_nonce: Some(last_nonce), ..Peer::default() });
-        Self { topology, peers, last_nonce, safe_state_since_ns: None, last_flying_ns: None, missed_frame_count: None }
+        Self {
+            topology,
+            peers,
+            last_nonce,
+            safe_state_since_ns: None,
+            last_flying_ns: None,
+            missed_frame_count: None,
+            counter_epoch: None,
+        }
     }
 
     pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
@@ -95,9 +107,16 @@ impl Monitor {
             }
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, sent_ns });
             peer.mismatch = None;
-            if let Some(&LaneReport { safe_state, summary, missed_count, .. }) = self.select_lane_report(now_ns) {
+            if let Some(report @ &LaneReport { safe_state, summary, missed_count, .. }) =
+                self.select_lane_report(now_ns)
+            {
+                let new_epoch = report.get_counter_epoch().filter(|&epoch| Some(epoch) != self.counter_epoch);
                 self.safe_state_since_ns = safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
-                self.missed_frame_count = self.missed_frame_count.max(summary.and(Some(missed_count)));
+                if new_epoch.is_some() {
+                    (self.counter_epoch, self.missed_frame_count) = (new_epoch, Some(missed_count));
+                } else if summary.is_some_and(|summary| Some(summary.epoch) >= self.counter_epoch) {
+                    self.missed_frame_count = self.missed_frame_count.max(Some(missed_count));
+                }
             }
         }
     }
@@ -218,14 +237,49 @@ impl Monitor {
         reports.max_by_key(get_rank).map(|(report, _)| report)
     }
 
-    /// Returns whether most of the other running computers, and at least two, don't hear `process`.
+    /// Returns whether `observer` reports `subject` as silent, over `delay_ns` after the resumption of `subject`.
+    fn reports_silence(&self, observer: Process, subject: Process, delay_ns: i64, now_ns: i64) -> bool {
+        let current_ns = self.peers[subject.get_index()].resumed_ns.map(|resumed_ns| resumed_ns + delay_ns);
+        self.get_recent(observer, now_ns)
+            .is_some_and(|heard| heard.heartbeat.silent_peers.has_any(subject) && Some(heard.received_ns) > current_ns)
+    }
+
+    /// Returns whether `predicate` holds for most of the running computers besides `process`, and for at least two.
+    fn has_computer_majority(&self, process: Process, now_ns: i64, predicate: impl Fn(Process) -> bool) -> bool {
+        let running =
+            Process::COMPUTERS.into_iter().filter(|&other| other != process && self.is_running(other, now_ns));
+        running.clone().filter(|&computer| predicate(computer)).count() > (running.count() / 2).max(1)
+    }
+
+    /// Returns whether the bus fails, in either direction, between `process` and most computers or all controllers. No
+    /// single report makes another process than its sender faulty.
     fn is_isolated(&self, process: Process, now_ns: i64) -> bool {
-        let others = Process::COMPUTERS.into_iter().filter(|&computer| computer != process);
-        let running = others.filter_map(|computer| self.get_recent(computer, now_ns));
-        let current_ns = self.peers[process.get_index()].resumed_ns.map(|resumed_ns| resumed_ns + RESUMPTION_DELAY_NS);
-        let reports_silence =
-            |heard: &&Heard| heard.heartbeat.silent_peers.has_any(process) && Some(heard.received_ns) > current_ns;
-        running.clone().filter(reports_silence).count() > (running.count() / 2).max(1)
+        let is_unheard_by = |subject, computer| self.reports_silence(computer, subject, RESUMPTION_DELAY_NS, now_ns);
+        let is_unheard = |subject| self.has_computer_majority(subject, now_ns, |other| is_unheard_by(subject, other));
+        let has_probed = |peer: Process| {
+            self.peers[peer.get_index()].resumed_ns.is_none_or(|time_ns| now_ns > time_ns + PROBE_DELAY_NS)
+        };
+        let lacks_input_from =
+            |computer| has_probed(process) && self.reports_silence(process, computer, PROBE_DELAY_NS, now_ns);
+        let mut controllers = Process::CONTROLLERS
+            .into_iter()
+            .filter(|&other| other != process && self.is_running(other, now_ns) && !is_unheard(other));
+        let controller_count = controllers.clone().count();
+        let lacks_controllers = controller_count > 0 && controllers.clone().all(lacks_input_from);
+        let lacks_majority = self.has_computer_majority(process, now_ns, lacks_input_from);
+        match process.get_role() {
+            _ if is_unheard(process) => true,
+            // A controller observes even a short pause of the channels as a silence.
+            Role::Controller(_) => lacks_majority && lacks_controllers,
+            _ if lacks_majority || lacks_controllers => true,
+            _ => {
+                process.is_actuator()
+                    && controller_count > 1
+                    && controllers.all(|controller| {
+                        has_probed(controller) && is_unheard_by(process, controller) || lacks_input_from(controller)
+                    })
+            }
+        }
     }
 
     fn is_faulty(&self, process: Process, now_ns: i64) -> bool {

@@ -156,3 +156,47 @@ fn processes_that_reach_only_the_gateway_and_each_other_are_faulty() {
         assert_eq!(list_faulty_processes(&mut aircraft), []);
     }
 }
+
+#[test]
+fn processes_that_receive_nothing_from_the_bus_are_faulty() {
+    for isolated in [[Process::CONTROLLERS[1], Process::LANES[1]], [CHANNEL_C, Process::FUEL]] {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.drop_packets(move |packet| {
+            isolated.contains(&packet.receiver)
+                && !isolated.contains(&packet.sender)
+                && !packet.involves_process(Process::GATEWAY)
+        });
+        aircraft.run_frames(1350);
+        assert_eq!(list_faulty_processes(&mut aircraft), isolated);
+        aircraft.clear_filters();
+        aircraft.run_frames(500);
+        assert_eq!(list_faulty_processes(&mut aircraft), []);
+    }
+}
+
+#[test]
+fn actuator_is_faulty_if_partitioned_from_both_controllers_in_either_direction() {
+    for (controller_count, is_inbound) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.drop_packets(move |packet| {
+            let (actuator, peer) =
+                if is_inbound { (packet.receiver, packet.sender) } else { (packet.sender, packet.receiver) };
+            actuator == Process::FUEL && Process::CONTROLLERS[..controller_count].contains(&peer)
+        });
+        aircraft.run_frames(1350);
+        let expected = Vec::from_iter((controller_count == 2).then_some(Process::FUEL));
+        assert_eq!(list_faulty_processes(&mut aircraft), expected, "is_inbound {is_inbound}");
+    }
+}
+
+#[test]
+fn controllers_that_return_after_a_long_outage_make_no_discrete_actuator_faulty() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    aircraft.drop_packets(|packet| Process::CONTROLLERS.into_iter().any(|process| packet.involves_process(process)));
+    aircraft.run_frames(1350);
+    aircraft.clear_filters();
+    for step_index in 0..150 {
+        aircraft.run_frames(5);
+        assert!(!list_faulty_processes(&mut aircraft).contains(&Process::FUEL), "step_index {step_index}");
+    }
+}

@@ -193,3 +193,34 @@ fn process_is_faulty_only_if_most_computers_miss_it_while_it_runs() {
     gateway.heartbeats.insert(fuel, heartbeat);
     assert_eq!(gateway.wait_until(|gateway| get_health(gateway) == Health::Faulty), Some(52));
 }
+
+/// Returns `missed_frame_count` after every lane has reported these values.
+fn report_missed_count(gateway: &mut TestGateway, first_epoch: u64, output_epoch: u64, missed_count: u64) -> u64 {
+    for lane in Process::LANES {
+        let RoleReport::Surfaces(report) = &mut gateway.get_heartbeat(lane).report else { unreachable!() };
+        report.first_epoch.as_mut().unwrap().0 = EPOCH.0 + first_epoch;
+        report.summary.as_mut().unwrap().epoch.0 = EPOCH.0 + output_epoch;
+        report.missed_count = missed_count;
+    }
+    gateway.run_frames(2);
+    get_status(gateway).missed_frame_count.unwrap()
+}
+
+#[test]
+fn missed_frames_are_counted_after_the_surface_loses_its_memory() {
+    let gateway = &mut TestGateway::with_complete_journal();
+    assert_eq!(report_missed_count(gateway, 0, 0, 400), 400);
+    assert_eq!(report_missed_count(gateway, 0, 0, 390), 400);
+    assert_eq!(report_missed_count(gateway, 9, 0, 0), 400);
+    let initial_count = report_missed_count(gateway, 9, 9, 0);
+    assert_eq!(report_missed_count(gateway, 9, 10, 150), initial_count + 150);
+}
+
+/// An expected failure: see journal/bug-453-disk-loss-resets-missed-count.md.
+#[test]
+#[should_panic = "missed_frame_count decreased"]
+fn missed_frame_count_survives_a_disk_loss() {
+    let gateway = &mut TestGateway::with_complete_journal();
+    let initial_count = report_missed_count(gateway, 0, 0, 400);
+    assert!(report_missed_count(gateway, 9, 9, 0) >= initial_count, "missed_frame_count decreased");
+}
