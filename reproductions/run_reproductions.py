@@ -54,6 +54,7 @@ VARIANTS = {
     "new_secret_voids_controller_logs": ["--empty-disk"],
     "old_gap_with_dead_controller_blocks_fleet": ["--undated"],
     "old_setpoint_after_journal_loss": ["--refilled"],
+    "one_way_bus_partition_reported_healthy": ["--controllers"],
     "power_cut_undoes_unconfirmed_effect": ["--applied-effects"],
     "restarted_lane_reports_flying": ["--one-lane", "--kill-airframe"],
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
