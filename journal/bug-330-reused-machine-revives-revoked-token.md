@@ -5,7 +5,7 @@ The revoked token then released cargo through gateway 1.
 
 **Cause.** A token file names no gateway, so the new replicas merged the one that the machine had kept.
 
-**Fix.** A host records its gateways' indexes in `gateways.toml`. At its first start under a layout in which it runs only other gateways, it removes the operators from its token file, and keeps a copy.
+**Fix.** A host records its gateways' indexes in `tokens.json.gateways`. At its first start under a layout in which it runs only other gateways, it removes the operators from its token file, and keeps a copy.
 The file and its revocations stay, so a gateway on loopback is not opened to everyone. The output of `move-data` for that layout is exempt. For a directory of an earlier release, its journals stand in for the record.
 
 **Rejected by reading.** A first version moved `tokens.json` away together with the host's last journal. That missed a machine whose `data/` was deleted or replaced by `move-data`, one that an earlier release

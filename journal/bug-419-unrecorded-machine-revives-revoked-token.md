@@ -4,7 +4,7 @@
 
 **How it showed.** A machine left a gateway under commit e265c804, and its `data/` was deleted, but not its `tokens.json`. It joined another gateway, where a token that was revoked meanwhile commanded.
 
-**Cause.** It has neither `gateways.toml` nor a journal, so the fix of bug 330 took its file for one that an operator had put there.
+**Cause.** It has neither `tokens.json.gateways` nor a journal, so the fix of bug 330 took its file for one that an operator had put there.
 
 **Fix.** Two more files stand in for the record. The flight record's manifest names the aircraft that the machine served, and it keeps its operators only if it serves one of those again.
 Without that, `tokens.json.replicated` shows that some replica has used the file, and the operators are retired.

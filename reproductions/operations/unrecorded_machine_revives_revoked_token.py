@@ -1,4 +1,4 @@
-"""A freed machine still brings a revoked operator into another gateway (bug 330), if it has no gateways.toml.
+"""A freed machine still brings a revoked operator into another gateway (bug 330), without tokens.json.gateways.
 
 Steps, with two replicated gateways. `former` is an operator of gateway 0 only.
 1. Default: move-data writes the directory of a new replica of gateway 0, which does not start, and is replaced.

@@ -405,16 +405,16 @@ fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
     });
     let keep_files: fn(&Path) = |_| ();
     let delete_data = |directory: &Path| fs::remove_dir_all(directory.join("data")).unwrap();
-    let delete_record = |directory: &Path| fs::remove_file(directory.join("gateways.toml")).unwrap();
+    let delete_record = |directory: &Path| fs::remove_file(directory.join("tokens.json.gateways")).unwrap();
     let keep_manifest = |directory: &Path| {
         fs::remove_dir_all(directory.join("data"))
-            .and_then(|()| fs::remove_file(directory.join("gateways.toml")))
+            .and_then(|()| fs::remove_file(directory.join("tokens.json.gateways")))
             .unwrap();
         gerrow_gateway::operators::mark_as_replicated(&directory.join("tokens.json")).unwrap();
     };
     let keep_token_files = |directory: &Path| {
         ["data", "record"].iter().try_for_each(|name| fs::remove_dir_all(directory.join(name))).unwrap();
-        fs::remove_file(directory.join("gateways.toml")).unwrap();
+        fs::remove_file(directory.join("tokens.json.gateways")).unwrap();
         gerrow_gateway::operators::mark_as_replicated(&directory.join("tokens.json")).unwrap();
     };
     let install_move = |directory: &Path| {
@@ -427,7 +427,7 @@ fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
         let mut marker = Marker::read_file(directory).unwrap();
         (marker.is_moved_in, marker.layout_id) = (true, None);
         marker.write_file(directory).unwrap();
-        fs::remove_file(directory.join("gateways.toml")).unwrap();
+        fs::remove_file(directory.join("tokens.json.gateways")).unwrap();
     };
     for (name, fleets, prepare_last_start, expected_count) in [
         ("it stays", &[&first, &first][..], keep_files, 1),
@@ -620,6 +620,63 @@ fn host_carries_its_operators_into_another_fleet_only_with_adopted_data() {
             crate::supervisor::adopt_directory(&config).unwrap();
         }
         assert_eq!(count_admitted_operators(&config), usize::from(is_adopted));
+    }
+}
+
+/// Moves `tokens.json*` from `source_directory` to a new directory, and returns that directory.
+fn move_token_files(source_directory: &TempDir) -> TempDir {
+    let output_directory = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(source_directory).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("tokens.json") {
+            fs::rename(entry.path(), output_directory.path().join(entry.file_name())).unwrap();
+        }
+    }
+    output_directory
+}
+
+fn create_replica_config(fleet_id: FleetId, directory: &TempDir) -> SupervisorConfig {
+    let mut config = create_config(&parse_fleet(1, 0..3, "[[gateway]]\nhosts = ['h0', 'h1', 'h2']"), 0, directory);
+    config.keys.fleet_id = Some(fleet_id);
+    config
+}
+
+#[test]
+fn restored_token_files_keep_their_operators_only_in_their_own_fleet() {
+    for (fleet_id, expected_count) in [(FleetId(1), 1), (FleetId(2), 0)] {
+        let directory = tempfile::tempdir().unwrap();
+        add_operator(&directory);
+        assert_eq!(count_admitted_operators(&create_replica_config(FleetId(1), &directory)), 1);
+        gerrow_gateway::operators::mark_as_replicated(&directory.path().join("tokens.json")).unwrap();
+        let restored_directory = move_token_files(&directory);
+        assert_eq!(count_admitted_operators(&create_replica_config(fleet_id, &restored_directory)), expected_count);
+    }
+}
+
+#[test]
+fn new_token_file_on_a_host_from_another_fleet_keeps_its_operators() {
+    let directory = tempfile::tempdir().unwrap();
+    for fleet_id in [FleetId(1), FleetId(2)] {
+        add_operator(&directory);
+        assert_eq!(count_admitted_operators(&create_replica_config(fleet_id, &directory)), 1);
+        drop(move_token_files(&directory));
+    }
+}
+
+#[test]
+fn restored_token_files_of_up_keep_their_operators_only_under_up() {
+    for (was_up, is_up, expected_count) in [(true, true, 1), (true, false, 0), (false, true, 0)] {
+        let start_host = |fleet_id, directory: &TempDir, has_id_file| {
+            if has_id_file {
+                crate::identity::write_fleet_id(&directory.path().join("fleet.id"), fleet_id).unwrap();
+            }
+            let mut config = create_config(&parse_fleet(1, 0..1, ONE_GATEWAY), 0, directory);
+            config.keys.fleet_id = Some(fleet_id);
+            count_admitted_operators(&config)
+        };
+        let directory = tempfile::tempdir().unwrap();
+        add_operator(&directory);
+        assert_eq!(start_host(FleetId(1), &directory, was_up), 1);
+        assert_eq!(start_host(FleetId(2), &move_token_files(&directory), is_up), expected_count);
     }
 }
 

@@ -18,6 +18,7 @@ use super::log::log_warning;
 use super::{SupervisorConfig, list_gateway_indexes};
 use crate::keys::replace_file;
 use crate::layout::{Memory, Store, get_retired_root};
+use crate::read_fleet_id;
 
 /// The gateways of the host's last start. A host that has never run one has no such file.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -25,10 +26,12 @@ struct LastGateways {
     indexes: BTreeSet<usize>,
     /// `None` with a key file that is older than fleet IDs.
     fleet_id: Option<String>,
+    has_local_fleet_id: bool,
 }
 
+/// The name matches `tokens.json*`, so that the record is restored and deleted with the token file that it describes.
 fn get_record_path(directory: &Path) -> PathBuf {
-    directory.join("gateways.toml")
+    directory.join(TOKEN_FILE_NAME).with_added_extension("gateways")
 }
 
 fn read_record(directory: &Path) -> Option<LastGateways> {
@@ -67,8 +70,14 @@ fn find_manifest_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorC
         .then(|| remaining_aircraft.map(|&aircraft| fleet.get_gateway_index(aircraft)).collect())
 }
 
+/// Returns whether the fleet ID is from the directory's `fleet.id`, which `gerrow up` generates again after a disk loss.
+fn has_local_fleet_id(config: &SupervisorConfig) -> bool {
+    read_fleet_id(&config.directory.join("fleet.id")).is_ok_and(|id| id.is_some() && id == config.keys.fleet_id)
+}
+
 fn is_from_other_fleet(config: &SupervisorConfig) -> bool {
-    let last_id = read_record(&config.directory).and_then(|record| record.fleet_id);
+    let has_comparable_id = |record: &LastGateways| !(record.has_local_fleet_id && has_local_fleet_id(config));
+    let last_id = read_record(&config.directory).filter(has_comparable_id).and_then(|record| record.fleet_id);
     last_id.zip(config.keys.fleet_id).is_some_and(|(last_id, own_id)| last_id != own_id.to_string())
 }
 
@@ -120,8 +129,11 @@ fn retire_operators(path: &Path) -> Result<()> {
 }
 
 pub(super) fn record_gateways(config: &SupervisorConfig) -> Result<()> {
-    let record =
-        LastGateways { indexes: list_own_indexes(config), fleet_id: config.keys.fleet_id.map(|id| id.to_string()) };
+    let record = LastGateways {
+        indexes: list_own_indexes(config),
+        fleet_id: config.keys.fleet_id.map(|id| id.to_string()),
+        has_local_fleet_id: has_local_fleet_id(config),
+    };
     let has_never_run_gateway = record.indexes.is_empty() && find_last_indexes(config).is_none();
     if has_never_run_gateway || read_record(&config.directory).as_ref() == Some(&record) {
         return Ok(());
