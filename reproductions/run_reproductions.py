@@ -36,6 +36,8 @@ VARIANTS = {
     "power_cut_after_move_loses_data": ["--tokens", "--before-start"],
     "replaced_host_false_violations": ["--two"],
     "first_change_after_upgrade_resets_airframe": ["--secret-elsewhere"],
+    "first_start_retires_valid_operator": ["--recovery", "--keep-record"],
+    "other_fleets_operator_is_not_retired": ["--upgrade"],
     "frozen_sensor_beside_unequal_rates": ["--phase"],
     "full_disk_blocks_election": ["--submission"],
     "group_setpoint_blocks_fuel_cut": ["--flying"],
