@@ -445,6 +445,10 @@ impl DiscreteMemory {
         Self { effects, effects_before: None, ..self }
     }
 
+    pub fn get_unconfirmed_sequence(&self) -> Option<Sequence> {
+        Some(self.effects_before.and(self.executions.back())?.sequence)
+    }
+
     pub fn get_confirmed_effects(&self) -> Discretes {
         self.effects_before.unwrap_or(self.effects)
     }

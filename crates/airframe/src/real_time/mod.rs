@@ -631,6 +631,11 @@ impl RealTimeAirframe {
             let failure = self.devices.memory.remove_effect().map(|sequence| Event::EffectFailed { sequence });
             actions.extend(failure.map(AirframeAction::Record));
         } else if matches!(state, EffectState::Unknown) {
+            // Without this event, the record has the start as an execution. An earlier boot may have confirmed its effect.
+            if self.effect_deadline_ns != INHERITED_DEADLINE_NS {
+                let sequence = self.devices.memory.get_unconfirmed_sequence();
+                actions.extend(sequence.map(|sequence| AirframeAction::Record(Event::EffectFailed { sequence })));
+            }
             // The server repeats this number in `failed_effect`.
             let effect_count = self.devices.memory.effects.effect_count;
             self.devices.memory.forget_effect();

@@ -155,6 +155,9 @@ fn p2_failure_of_a_repeated_request_needs_a_model_that_precedes_the_effect() {
         });
         airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
         assert_eq!(get_status(&mut airframe), expected);
+        let is_failure =
+            |action: &_| matches!(action, AirframeAction::Record(Event::EffectFailed { sequence: Sequence(5) }));
+        assert!(actions.iter().any(is_failure), "{actions:?}");
     }
 }
 
