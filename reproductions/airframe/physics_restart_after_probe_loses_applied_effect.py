@@ -48,26 +48,16 @@ def test_applied_release(binary: str) -> str | None:
                     threading.Timer(0.5, setattr, (physics, "is_running", True)).start()
 
         physics.before_request = inject_faults
-        require_setup(
-            wait_until(lambda: phase == "prioritized", 1),
-            "the physics got no SCHED_FIFO priority",
-        )
+        require_setup(wait_until(lambda: phase == "prioritized", 1), "the physics got no SCHED_FIFO priority")
         submit_command(fleet.gateway, "release", "release-cargo", 0)
-        require_setup(
-            wait_until(lambda: phase == "done", 5, 0.1),
-            f"expected phase 'done', got {phase!r}",
-        )
+        require_setup(wait_until(lambda: phase == "done", 5, 0.1), f"expected phase 'done', got {phase!r}")
         # The default ttl_ms is 10,000.
         time.sleep(14)
         reply = get_json(fleet.gateway, "/v1/commands/release")
         release_count = physics.count_effects("release")
         summary = f"the release is {reply['state']!r} ({reply.get('reason')}); the physics applied {release_count}"
         print(summary)
-        return (
-            summary
-            if release_count > 1 or reply["state"] in ("failed", "refused", "lost")
-            else None
-        )
+        return summary if release_count > 1 or reply["state"] in ("failed", "refused", "lost") else None
 
 
 run_main(test_applied_release)

@@ -20,10 +20,7 @@ from deployment import get_json, require_setup, submit_command
 
 from fleet import run_main
 
-BRIDGE_PATH = (
-    Path(airframe_testbed.__file__).resolve().parents[2]
-    / "integrations/jsbsim/bridge.py"
-)
+BRIDGE_PATH = Path(airframe_testbed.__file__).resolve().parents[2] / "integrations/jsbsim/bridge.py"
 BRIDGE_ADDRESS = "127.77.1.1:5550"
 
 
@@ -31,20 +28,14 @@ def start_bridge(fleet: Testbed) -> subprocess.Popen[str]:
     arguments = [sys.executable, BRIDGE_PATH, "--listen", BRIDGE_ADDRESS]
     bridge = subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True)
     fleet.exit_stack.callback(bridge.kill)
-    require_setup(
-        any("listening" in line for line in bridge.stdout),
-        "the bridge exited before it listened",
-    )
+    require_setup(any("listening" in line for line in bridge.stdout), "the bridge exited before it listened")
     return bridge
 
 
 def test_recorded_outcome(binary: str) -> str | None:
     enter_testbed_namespaces()
     with Testbed(binary, 1, 1, 1, False, False) as fleet:
-        fleet.physics, bridge = (
-            SimpleNamespace(address=BRIDGE_ADDRESS),
-            start_bridge(fleet),
-        )
+        fleet.physics, bridge = (SimpleNamespace(address=BRIDGE_ADDRESS), start_bridge(fleet))
         fleet.start_hosts()
         fleet.wait_for_flight()
         time.sleep(2)
@@ -57,32 +48,15 @@ def test_recorded_outcome(binary: str) -> str | None:
             start_bridge(fleet)
         time.sleep(4)
         state = get_json(fleet.gateway, "/v1/commands/release")["state"]
-        require_setup(
-            state in ("failed", "unknown"),
-            f"expected state 'failed' or 'unknown', got {state!r}",
-        )
+        require_setup(state in ("failed", "unknown"), f"expected state 'failed' or 'unknown', got {state!r}")
         fleet.stop_hosts(signal_number=signal.SIGTERM)
-        explanation = fleet.run_gerrow(
-            "explain", *fleet.hosts, "--command", "release"
-        ).stdout
-        counts = re.search(
-            r"^commands +(.*)",
-            fleet.run_gerrow("check", *fleet.hosts).stdout,
-            re.MULTILINE,
-        )[1]
+        explanation = fleet.run_gerrow("explain", *fleet.hosts, "--command", "release").stdout
+        counts = re.search(r"^commands +(.*)", fleet.run_gerrow("check", *fleet.hosts).stdout, re.MULTILINE)[1]
         heading = explanation.splitlines()[0]
         print(heading)
         if "--explain" in sys.argv:
-            return (
-                heading
-                if "executed by" in heading or "actuator restarted" in heading
-                else None
-            )
-        return (
-            f"the gateway has state {state!r}, and `check` counts {counts}"
-            if "1 executed" in counts
-            else None
-        )
+            return heading if "executed by" in heading or "actuator restarted" in heading else None
+        return f"the gateway has state {state!r}, and `check` counts {counts}" if "1 executed" in counts else None
 
 
 run_main(test_recorded_outcome)
