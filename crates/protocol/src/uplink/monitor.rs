@@ -273,7 +273,10 @@ impl Monitor {
             Role::Controller(_) => lacks_majority && lacks_controllers,
             _ if lacks_majority || lacks_controllers => true,
             _ => {
-                process.is_actuator()
+                // The controllers can report a stopped actuator just before the gateway's own timeout.
+                let max_age_ns = get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 5 / 2;
+                self.get_recent(process, now_ns).is_some_and(|heard| now_ns - heard.received_ns < max_age_ns)
+                    && process.is_actuator()
                     && controller_count > 1
                     && controllers.all(|controller| {
                         has_probed(controller) && is_unheard_by(process, controller) || lacks_input_from(controller)

@@ -200,3 +200,21 @@ fn controllers_that_return_after_a_long_outage_make_no_discrete_actuator_faulty(
         assert!(!list_faulty_processes(&mut aircraft).contains(&Process::FUEL), "step_index {step_index}");
     }
 }
+
+#[test]
+fn stopped_actuator_is_never_shown_as_partitioned() {
+    use gerrow_protocol::uplink::Health;
+
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.rewrite_packets(|packet| {
+        packet.delay_ns +=
+            i64::from((packet.sender, packet.receiver) == (Process::CARGO, Process::GATEWAY)) * 600_000_000;
+    });
+    aircraft.run_frames(200);
+    aircraft.kill_process(Process::CARGO);
+    aircraft.wait_until(200, |aircraft| {
+        let health = aircraft.get_status().processes.iter().find(|own| own.process == Process::CARGO).unwrap().health;
+        assert_ne!(health, Health::Faulty);
+        health == Health::Silent
+    });
+}
