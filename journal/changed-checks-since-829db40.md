@@ -138,3 +138,8 @@ Each limit that the fault model has gained since 829db40 is narrower than before
 | A command stays `unknown` after many restarts | B2 | 11, 104 | 104 |
 | Frame numbers repeat; a clock steps | FLT-3, B4 | 107, 108 | 107, 108 |
 | A dead actuator's delay on a long link | API-7 | 251, 431 | |
+
+## Not yet read by a second model
+
+`signal_gateway` in `tests/replicas.rs` waits until every thread has stopped. `is_new_id_does_not_outlive_its_retry_in_a_paused_replica` had failed once with a 503 for catching up, and a stop 50 to 300 µs
+after the request gave the same reply in three of three runs. The bus test `background_socket_is_read_first_and_does_not_wake` no longer binds a port twice. No assertion changed.
