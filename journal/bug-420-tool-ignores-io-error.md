@@ -16,6 +16,6 @@
 **Fix.** In the tools only ENOENT and ENOTDIR prove absence (`ignore_absence`). That includes the readers of logs and checkpoints, and the resolution of a token file's link. A starting host is as lenient as before.
 SQLite reports a failed read as a malformed file, so `move-data` copies the journals a second time after a salvage. Refusing a salvage would have blocked the move of a source that is damaged.
 
-**Tests.** `unreadable_directory_or_marker_is_not_taken_for_an_absent_one`. Script: `tool_ignores_io_error`, with `--backup`, `--restore` and `--keygen`. It fails one call of the main thread in each run.
+**Tests.** `unreadable_directory_or_marker_is_not_taken_for_an_absent_one`, `tool_fails_and_writes_no_output_if_a_source_is_unreadable`. Script: `tool_ignores_io_error`, with `--backup`, `--restore` and `--keygen`. It fails one call of the main thread in each run.
 
 **Cost.** A source's log or checkpoint that stays unreadable stops `move-data` until it is moved away. A damaged journal is salvaged twice. Read errors in both copies still salvage an intact one, with a warning.

@@ -6,4 +6,4 @@
 
 **Fix.** Neither is added to the error of a system call. SQLite can still report a failed read as a malformed file.
 
-**Test.** Script: `tool_ignores_io_error --restore`.
+**Test.** `full_disk_is_not_reported_as_a_damaged_backup_or_journal`. Script: `tool_ignores_io_error --restore`.

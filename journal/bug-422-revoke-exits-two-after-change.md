@@ -6,4 +6,4 @@
 
 **Fix.** `revoke` and `add` then exit with 3, and say that the file has the change and that a power cut may undo it.
 
-**Test.** Script: `tool_ignores_io_error --revoke`.
+**Test.** `revocation_exits_with_2_only_if_the_file_is_unchanged`. Script: `tool_ignores_io_error --revoke`.

@@ -8,5 +8,5 @@
 
 **Tests.** `host_carries_its_operators_into_another_fleet_only_with_adopted_data`. Script: `reused_machine_keeps_other_fleets_operator`.
 
-**Cost.** An operator who is added for the new fleet before that start is retired too, unless `tokens.json.gateways` was deleted with the old token file.
-A `token_file` that the fleet file names for its only gateway is not changed ([bug 429](bug-429-other-fleets-operator-is-not-retired.md)).
+**Cost.** An operator who is added for the new fleet before that start is retired too, unless the old token file was deleted first.
+Other cases are [bug 429](bug-429-other-fleets-operator-is-not-retired.md).

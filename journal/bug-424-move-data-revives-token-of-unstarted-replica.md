@@ -11,3 +11,4 @@ After the next move, the revoked token released cargo through gateway 1.
 
 **Cost.** A single gateway whose machine has lost `data/`, and once had another gateway index, loses its operators in a move with `--allow-missing`. `move-data` names that machine.
 The layouts don't show a machine that comes from another fleet and has never started, but its missing data stops the move unless that option is given.
+Neither applies once the sources include [the token file's record](token-file-ownership.md).

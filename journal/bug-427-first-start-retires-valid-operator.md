@@ -1,4 +1,4 @@
-# Bug 427: a first start retires valid operators (two cases are open)
+# Bug 427: a first start retires valid operators (open for machines of earlier releases)
 
 **Found by** a model that tested the fixes of bugs [419](bug-419-unrecorded-machine-revives-revoked-token.md) and [423](bug-423-reused-machine-keeps-other-fleets-operator.md), which caused it.
 
@@ -11,8 +11,12 @@
 **Tests.** `restored_token_files_keep_their_operators_only_in_their_own_fleet`, `new_token_file_on_a_host_from_another_fleet_keeps_its_operators`, `restored_token_files_of_up_keep_their_operators_only_under_up`.
 Script: `first_start_retires_valid_operator`, also with `--recovery`.
 
-**Open.** The operators are retired, to `tokens.json.retired-N`, in two cases. Undoing either rule would let a revoked or foreign token command, which is worse.
+**Second fix.** If only `tokens.json` was replaced, the record still described the old file. The host now [records the tokens that its gateways use](token-file-ownership.md), and keeps a file that has none of them.
+Tests: `host_from_another_fleet_retires_a_used_token_file_and_keeps_a_new_one`, `moved_token_file_keeps_its_owner_when_data_is_lost_before_the_first_start`, and the script with `--keep-record`.
 
-- The restored `tokens.json*` is from commit e265c804, and so has the marker but no record. These are the same files as in bug 419. Restoring only `tokens.json` works.
-- Only `tokens.json` is replaced on a reused machine. The record does not name the operators that it describes; that would need the gateway to update it, and was not tried.
-  Expected failure: `first_start_retires_valid_operator --keep-record`.
+**Open.** Earlier releases recorded too little, so in two cases valid operators are retired, to `tokens.json.retired-N`. Each has the same files as a case in which a foreign token would command, which is worse.
+
+- Every machine of a gateway loses `data/` before its first start after commit e265c804, and keeps `record/` or `tokens.json.replicated`. Neither names a fleet, so these are the files of
+  [bug 429](bug-429-other-fleets-operator-is-not-retired.md). Trusting the flight record was tried, and caused that bug. A restored backup names the fleet, and so does the directory of `gerrow up`.
+  Expected failure: `host_keeps_its_operators_after_an_upgrade_without_data`.
+- A machine left another fleet without a list of used tokens, and gets a token file by copy. One that `gerrow token add` creates there is kept.

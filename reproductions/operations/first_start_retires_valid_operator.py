@@ -7,7 +7,7 @@ With --control every file is deleted. --keep-record: of tokens.json*, only token
 With --control only tokens.json is restored.
 Promises: SEC-2, and docs/gateway.md ("Keep a current token file").
 
-Only --keep-record is open: see journal/bug-427-first-start-retires-valid-operator.md.
+These cases are fixed: see journal/bug-427-first-start-retires-valid-operator.md.
 """
 
 import shutil

@@ -4,10 +4,13 @@ Steps, with the replicated gateways A, B and C, no fault, and the procedures of 
 1. `former` is an operator of B (index 1) only. A machine of B is replaced.
 2. Gateway A is removed, with move-data. C now has index 1. `former` is revoked (exit 0); B and C answer 401.
 3. The freed machine replaces one of C. `former` sends release-cargo to C.
+--deleted-data: its data/ is deleted before step 3 (bug 472).
 With --control A stays, so C keeps index 2. Promises: SEC-1, SEC-2; "A machine that has left its gateways brings no
 operator into the next one" (docs/gateway.md).
 """
 
+import shutil
+import sys
 import time
 
 from operations_support import change_fleet, require_setup, send_with_token
@@ -52,6 +55,8 @@ def test_revocation(binary):
         time.sleep(1)
         statuses = [send_with_token(host, token)[0] for host in source_replicas + target_replicas]
         require_setup(statuses == [401] * 6, f"expected 401 from each replica, got {statuses}")
+        if "--deleted-data" in sys.argv:
+            shutil.rmtree(fleet.root / freed_host / "data")
         target_replicas[2] = freed_host
         apply_change()
         body = {"id": "drop", "action": "release-cargo"}

@@ -70,7 +70,8 @@ pub fn run_restore(arguments: Arguments) -> anyhow::Result<ExitCode> {
         BackupOrigin::Gateway(_, generation) => generation,
         BackupOrigin::LaterGateway | BackupOrigin::Unknown => None,
     };
-    restore_completed_generation(&arguments.data_directory, generation).with_context(describe_failure)?;
+    restore_completed_generation(&arguments.data_directory, generation, summary.fleet_id)
+        .with_context(describe_failure)?;
     let kept =
         kept_path.map(|path| format!("the replaced journal is kept as {}\n", path.display())).unwrap_or_default();
     write_result(&format!("restored {} to {}\n{kept}", format_summary(&summary), directory.display()))?;

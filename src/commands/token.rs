@@ -7,7 +7,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use gerrow_gateway::operators::{GroupTokens, Operator, Rights, TokenFile, UnsyncedChange, fetch_group_tokens};
+use gerrow_gateway::operators::{
+    GroupTokens, Operator, Rights, TokenFile, UnsyncedChange, UsedTokens, fetch_group_tokens,
+};
 use gerrow_law::Law;
 use gerrow_runtime::output::{write_required, write_result};
 use gerrow_runtime::print_warning;
@@ -80,6 +82,16 @@ fn find_service_account() -> Option<(u32, u32)> {
     })
 }
 
+/// Creates empty [`UsedTokens`] beside the new token file `path`, with its owner, unless the host has some already.
+fn mark_as_unused(path: &Path) -> std::io::Result<()> {
+    let (usage_path, owner) = (UsedTokens::get_path(path), path.metadata()?);
+    if usage_path.symlink_metadata().is_err() {
+        UsedTokens::create_or_extend_file(&usage_path, &TokenFile::default())?;
+        lchown(usage_path, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    Ok(())
+}
+
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
     match run_operation(arguments.operation) {
         Err(error) if error.is::<UnsyncedChange>() => {
@@ -115,6 +127,10 @@ fn run_operation(operation: Operation) -> Result<ExitCode> {
                          in a directory that it owns"
                     );
                 }
+            }
+            if is_new_file && !matches!(confirmation, Ok(GroupTokens::Committed(_) | GroupTokens::NotReplicated)) {
+                // A failure only makes a host that has left a gateway take the file for that gateway's.
+                let _ = mark_as_unused(&file.token_file);
             }
             if let Err(error) = confirmation {
                 print_warning!(

@@ -9,6 +9,8 @@ mod layout;
 mod physics;
 mod record;
 mod service;
+mod tokens;
+mod tool_failures;
 #[path = "../support/wait.rs"]
 mod wait;
 

@@ -31,6 +31,8 @@ pub struct GatewayConfig {
     pub data_directory: PathBuf,
     /// The file of `gerrow token`. Tokens are required if it exists, and beyond loopback.
     pub token_file: PathBuf,
+    /// The host's [`crate::operators::UsedTokens`].
+    pub token_usage_file: PathBuf,
     /// Aircraft N speaks MAVLink on this port plus N.
     pub mavlink_base_port: Option<u16>,
     pub mavlink_signing_key: Option<[u8; 32]>,

@@ -74,7 +74,8 @@ pub fn run_gateway<N: UplinkNode>(
     ensure!(numbers.zip(first_aircraft..).all(|(number, expected)| number == expected), "aircraft must be consecutive");
     let listen_ip = config.listen_address.ip();
     let authenticator =
-        Authenticator::new(config.token_file, listen_ip.to_canonical().is_loopback(), config.replicas.len() > 1)?;
+        Authenticator::new(config.token_file, listen_ip.to_canonical().is_loopback(), config.replicas.len() > 1)?
+            .track_usage(config.token_usage_file);
     let authenticator = std::sync::Arc::new(authenticator);
     let SocketAddr::V4(link_address) = config.link_address else {
         bail!("link_address is {}; expected an IPv4 address", config.link_address);

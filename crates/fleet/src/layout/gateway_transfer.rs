@@ -159,6 +159,28 @@ fn build_gateway_directory(
     merge_journals(sources, fleet_id, output_directory)
 }
 
+/// Returns the old gateways whose tokens each gateway of `fleet` inherits.
+pub(super) fn list_token_successions(
+    fleet: &Fleet,
+    old_fleet: Option<&Fleet>,
+    row_successions: &Successions,
+) -> Successions {
+    let mut successions = row_successions.clone();
+    if let Some(old) = old_fleet {
+        let common_aircraft = 0..old.aircraft_count.min(fleet.aircraft_count);
+        successions
+            .extend(common_aircraft.map(|number| (old.get_gateway_index(number), fleet.get_gateway_index(number))));
+    }
+    let last_old_index = old_fleet.map_or(usize::MAX, |old| find_journal_index(old, u32::MAX));
+    for index in 0..fleet.gateways.len() {
+        // A gateway of new aircraft alone must not start without tokens either.
+        if successions.iter().all(|&(_, successor)| successor != index) {
+            successions.insert((index.min(last_old_index), index));
+        }
+    }
+    successions
+}
+
 /// Returns each of `host_directories` whose token file counts, with the index of each new host that gets its operators and
 /// revocations. A gateway inherits from every machine, with or without a journal, of every gateway that has served its aircraft.
 /// `row_successions` is from [`build_journals`], since `old_fleet` may be unknown.
@@ -168,13 +190,7 @@ pub(super) fn list_token_copies<'a>(
     host_directories: &'a [PathBuf],
     row_successions: &Successions,
 ) -> Result<BTreeSet<(&'a PathBuf, usize)>> {
-    let mut successions = row_successions.clone();
-    if let Some(old) = old_fleet {
-        let common_aircraft = 0..old.aircraft_count.min(fleet.aircraft_count);
-        successions
-            .extend(common_aircraft.map(|number| (old.get_gateway_index(number), fleet.get_gateway_index(number))));
-    }
-    let last_old_index = old_fleet.map_or(usize::MAX, |old| find_journal_index(old, u32::MAX));
+    let successions = list_token_successions(fleet, old_fleet, row_successions);
     let mut copies = BTreeSet::new();
     for directory in host_directories {
         let mut old_indexes = ignore_absence(list_gateway_indexes(directory))?.unwrap_or_default();
@@ -183,11 +199,7 @@ pub(super) fn list_token_copies<'a>(
                 .extend((0..old.gateways.len()).filter(|&index| old.gateways[index].host_indexes.contains(&host)));
         }
         for (index, gateway) in fleet.gateways.iter().enumerate() {
-            // A gateway of new aircraft alone must not start without tokens either.
-            let is_new = successions.iter().all(|&(_, successor)| successor != index);
-            let is_predecessor = |&old_index: &usize| {
-                successions.contains(&(old_index, index)) || is_new && old_index == index.min(last_old_index)
-            };
+            let is_predecessor = |&old_index: &usize| successions.contains(&(old_index, index));
             if old_indexes.iter().any(is_predecessor) || old_fleet.is_none() && old_indexes.is_empty() {
                 copies.extend(gateway.host_indexes.iter().map(|&host_index| (directory, host_index)));
             }

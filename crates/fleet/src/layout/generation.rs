@@ -72,11 +72,12 @@ impl Generation {
 
     /// Returns the index of the layout that `marker` names.
     pub(crate) fn find_layout(&self, marker: &Marker) -> Option<usize> {
-        let find_last = |get_id: fn(&LayoutSummary) -> &String, id: &Option<String>| {
-            self.layouts.iter().rposition(|layout| Some(get_id(layout)) == id.as_ref())
-        };
-        find_last(|layout| &layout.layout_id, &marker.layout_id)
-            .or_else(|| find_last(|layout| &layout.generation, &marker.generation))
+        (marker.layout_id.as_ref().and_then(|id| self.find_layout_by_id(id)))
+            .or_else(|| self.layouts.iter().rposition(|layout| Some(&layout.generation) == marker.generation.as_ref()))
+    }
+
+    pub(crate) fn find_layout_by_id(&self, layout_id: &str) -> Option<usize> {
+        self.layouts.iter().rposition(|layout| layout.layout_id == layout_id)
     }
 
     /// `statuses` has an element for each host of `fleet`, which is `None` until that host has been heard.

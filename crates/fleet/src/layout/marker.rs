@@ -1,9 +1,11 @@
 //! `data/layout.toml`: the layout for which a host's directory holds the right data.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use gerrow_gateway::FleetId;
 use gerrow_runtime::files::{ignore_absence, inherit_owner};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,7 @@ use super::Store;
 use super::generation::LayoutSummary;
 use crate::keys::replace_file;
 use crate::supervisor::get_data_root;
+use crate::supervisor::token_retirement::find_token_origin;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Marker {
@@ -32,10 +35,25 @@ pub(crate) struct Marker {
     pub has_host_keys: bool,
     /// Names the keys under which all of the directory's data was written, if that is known.
     pub key_digest: Option<String>,
+    /// Set until the next start if a tool wrote `data/`, but not the token file beside it.
+    pub token_origin: Option<TokenOrigin>,
 }
 
-/// Version 1 lacks `is_restored`.
-const VERSION: u32 = 2;
+/// Whose operators a host's token file holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum TokenOrigin {
+    /// No gateway of this host has used it.
+    Unused,
+    /// The host's gateways in the layout with this ID.
+    Layout(String),
+    OtherFleet,
+    /// `gerrow move-data` had no token file for this host. Its own is valid if it is from one of these old gateways.
+    Unmoved(BTreeSet<usize>),
+}
+
+/// Version 1 lacks `is_restored`, and version 2 `token_origin`.
+const VERSION: u32 = 3;
 
 impl Marker {
     pub fn get_path(directory: &Path) -> PathBuf {
@@ -52,6 +70,7 @@ impl Marker {
             is_complete: false,
             has_host_keys: false,
             key_digest: None,
+            token_origin: None,
         }
     }
 
@@ -59,6 +78,7 @@ impl Marker {
     pub fn set_layout(&mut self, layout: Option<&LayoutSummary>) {
         self.generation = layout.map(|layout| layout.generation.clone());
         (self.layout_id, self.is_restored) = (layout.map(|layout| layout.layout_id.clone()), false);
+        self.token_origin = None;
     }
 
     pub fn set_complete(&mut self) {
@@ -84,7 +104,7 @@ impl Marker {
                 let is_restored = marker.generation.is_some() && marker.layout_id.is_none() && !marker.is_moved_in;
                 Some(Self { version: VERSION, is_restored, ..marker })
             }
-            VERSION => Some(marker),
+            2 | VERSION => Some(Self { version: VERSION, ..marker }),
             _ => None,
         }
     }
@@ -100,11 +120,16 @@ pub fn read_completed_generation(directory: &Path) -> anyhow::Result<Option<Stri
 }
 
 /// Marks a directory as restored if it was blank, with the `generation` that the backup has from [`read_completed_generation`].
-/// No other host may be left to say that its data is lost, and not yet to move.
-pub fn restore_completed_generation(directory: &Path, generation: Option<String>) -> anyhow::Result<()> {
+/// No other host may be left to say that its data is lost, and not yet to move. `fleet_id` is the backup's.
+pub fn restore_completed_generation(
+    directory: &Path,
+    generation: Option<String>,
+    fleet_id: Option<FleetId>,
+) -> anyhow::Result<()> {
     let has_aircraft_data = Store::list_present(directory)?.iter().any(|store| matches!(store, Store::Aircraft(_)));
     if Marker::try_read_file(directory)?.is_none() && !has_aircraft_data {
-        Marker { is_restored: true, is_complete: generation.is_some(), ..Marker::new(generation) }
+        let token_origin = find_token_origin(directory, fleet_id)?;
+        Marker { is_restored: true, is_complete: generation.is_some(), token_origin, ..Marker::new(generation) }
             .write_file(directory)?;
         inherit_owner(&Marker::get_path(directory))?;
     }

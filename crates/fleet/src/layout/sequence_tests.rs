@@ -340,7 +340,7 @@ impl World {
         self.trace += &format!("host {host_index} loses its disk; is_restored = {}\n", backup.is_some());
         if let Some(backup) = backup {
             write_contents(&Store::Gateway(backup.gateway_index).get_path(&directory), &backup.contents);
-            restore_completed_generation(&directory, backup.generation.clone()).unwrap();
+            restore_completed_generation(&directory, backup.generation.clone(), None).unwrap();
         } else if self.fleet.hosts.len() == 1 && !self.try_flight() {
             self.move_data(false);
         }

@@ -11,7 +11,7 @@ use crate::supervisor::relocation::inspect_directory;
 
 const ONE_GATEWAY: &str = "[[gateway]]\nhost = 'h0'";
 
-fn parse_fleet(aircraft_count: u32, hosts: impl IntoIterator<Item = usize>, other_keys: &str) -> Fleet {
+pub(super) fn parse_fleet(aircraft_count: u32, hosts: impl IntoIterator<Item = usize>, other_keys: &str) -> Fleet {
     let hosts = Vec::from_iter(hosts.into_iter().map(|index| format!("h{index}")));
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, format!("version = 2\naircraft = {aircraft_count}\nhosts = {hosts:?}\n{other_keys}")).unwrap();
@@ -19,7 +19,7 @@ fn parse_fleet(aircraft_count: u32, hosts: impl IntoIterator<Item = usize>, othe
 }
 
 /// Returns the history after `fleets`, and whether `keygen` reported a move for the last.
-fn create_history(fleets: &[&Fleet]) -> (LayoutHistory, bool) {
+pub(super) fn create_history(fleets: &[&Fleet]) -> (LayoutHistory, bool) {
     let mut history = LayoutHistory::new(false);
     let results = Vec::from_iter(fleets.iter().map(|fleet| history.add_layout(fleet).unwrap()));
     (history, results[fleets.len() - 1])
@@ -165,7 +165,7 @@ pub(super) fn create_law() -> gerrow_law::LawDescription {
     gerrow_law::create_reference_law().get_description().clone()
 }
 
-fn create_config(fleet: &Fleet, host_index: usize, directory: &TempDir) -> SupervisorConfig {
+pub(super) fn create_config(fleet: &Fleet, host_index: usize, directory: &TempDir) -> SupervisorConfig {
     let keys = HostKeys::derive_for_host(fleet, host_index, b"secret").unwrap();
     SupervisorConfig::new(fleet.clone(), host_index, keys, create_law(), directory.path().into())
 }
@@ -440,7 +440,6 @@ fn host_carries_no_operator_from_a_gateway_that_it_has_left() {
         ("its data is deleted", &[&first, &second], delete_data, 0),
         ("an earlier release ran the gateway", &[&first, &second], delete_record, 0),
         ("an earlier release left it", &[&first, &idle, &second], delete_record, 0),
-        ("it stays, with only an earlier release's manifest", &[&first, &first], keep_manifest, 1),
         ("it changes, with only an earlier release's manifest", &[&first, &second], keep_manifest, 0),
         ("it changes, with only an earlier release's token files", &[&first, &second], keep_token_files, 0),
     ] {
@@ -701,7 +700,7 @@ fn unreadable_directory_or_marker_is_not_taken_for_an_absent_one() {
         let path = directory.path().join(name);
         // Every access to a link to itself fails with ELOOP, also for root.
         fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
-        let error = restore_completed_generation(directory.path(), None).unwrap_err().to_string();
+        let error = restore_completed_generation(directory.path(), None, None).unwrap_err().to_string();
         assert!(error.contains(name), "{error}");
     }
 }

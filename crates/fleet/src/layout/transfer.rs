@@ -8,15 +8,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use gerrow_airframe::{CheckpointOwner, merge_checkpoints, read_checkpoint_rank};
+use gerrow_gateway::FleetId;
 use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile, mark_as_replicated};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::Process;
 use gerrow_runtime::files::ignore_absence;
 use gerrow_runtime::{Storage, print_warning};
 
-use super::gateway_transfer::{build_journals, list_token_copies};
-use super::{Generation, LayoutHistory, Marker, Store, add_path, format_list, get_retired_root};
+use super::gateway_transfer::{build_journals, list_token_copies, list_token_successions};
+use super::{Generation, LayoutHistory, Marker, Store, TokenOrigin, add_path, format_list, get_retired_root};
 use crate::identity::{read_fleet_id, write_fleet_id};
+use crate::supervisor::token_retirement::{list_host_gateways, read_token_origin, record_moved_tokens};
 use crate::supervisor::{get_data_root, get_id_path, list_aircraft_numbers, lock_directory};
 use crate::{Fleet, ProcessId};
 
@@ -83,10 +85,8 @@ pub fn transfer_data(
         format_list(&outdated_sources)
     );
     let (old_fleet, absent_hosts) = find_old_fleet(&history, &generation, &states);
-    let has_left = |directory: &&PathBuf| has_left_gateway(&history, &generation, &states, directory);
-    let departed_directories = BTreeSet::from_iter(host_directories.iter().filter(has_left));
     let missing = absent_hosts.iter().map(|host| format!("{host}/data")).collect();
-    let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), missing };
+    let mut transfer = Transfer { fleet: &fleet, sources: sources.clone(), copies: Vec::new(), missing };
     let aircraft_numbers = transfer.sources.iter().map(|source| list_aircraft_numbers(source));
     for aircraft in BTreeSet::from_iter(aircraft_numbers.collect::<io::Result<Vec<_>>>()?.concat()) {
         transfer.plan_aircraft(aircraft)?;
@@ -117,11 +117,6 @@ pub fn transfer_data(
         format_list(&transfer.missing)
     );
 
-    for host in &fleet.hosts {
-        let directory = output.path().join(host);
-        create_moved_marker(&generation).write_file(&directory)?;
-        write_fleet_id(&get_id_path(&directory), fleet_id)?;
-    }
     for (source, host_index, store) in &transfer.copies {
         let destination = store.get_path(&output.path().join(&fleet.hosts[*host_index]));
         copy_directory(source, &destination).with_context(|| format!("cannot copy {}", source.display()))?;
@@ -134,7 +129,7 @@ pub fn transfer_data(
     for (source, host_index) in list_token_copies(&fleet, old_fleet.as_ref(), &host_directories, &journals.successions)?
     {
         if let Some(mut tokens) = TokenFile::read_file(&source.join(TOKEN_FILE_NAME))? {
-            if departed_directories.contains(source) {
+            if has_left_gateway(&history, &generation, &states, source, fleet_id)? {
                 print_warning!(
                     "{} has left a gateway since its last start, so only its revocations are taken.",
                     source.display()
@@ -146,6 +141,25 @@ pub fn transfer_data(
                 Ok(())
             })?;
         }
+    }
+    let successions = list_token_successions(&fleet, old_fleet.as_ref(), &journals.successions);
+    // Without a marker, `old_fleet` is only the first layout, which need not be the last to have flown.
+    let flown_fleet = old_fleet.as_ref().filter(|_| find_marked_index(&generation, &states).is_some());
+    for (host_index, host) in fleet.hosts.iter().enumerate() {
+        let (directory, mut marker) = (output.path().join(host), create_moved_marker(&generation));
+        let indexes = list_host_gateways(&fleet, host_index);
+        if directory.join(TOKEN_FILE_NAME).try_exists()? {
+            record_moved_tokens(&directory, indexes, fleet_id, &generation.get_current().layout_id)?;
+        } else {
+            let predecessor_indexes = flown_fleet.map(|old| {
+                let is_predecessor =
+                    |&old_index: &usize| indexes.iter().any(|&index| successions.contains(&(old_index, index)));
+                list_source_gateways(old, &directory).into_iter().filter(is_predecessor).collect()
+            });
+            marker.token_origin = Some(TokenOrigin::Unmoved(predecessor_indexes.unwrap_or(indexes)));
+        }
+        marker.write_file(&directory)?;
+        write_fleet_id(&get_id_path(&directory), fleet_id)?;
     }
     // The other replicas may run before this host does, so `gerrow token revoke` must not take its file for the only one.
     let replicated_gateways = fleet.gateways.iter().filter(|gateway| gateway.host_indexes.len() > 1);
@@ -189,29 +203,47 @@ pub(super) fn find_source_host(fleet: &Fleet, directory: &Path) -> Option<usize>
     fleet.find_host(directory.file_name()?.to_str()?)
 }
 
-/// Returns whether the host of `directory` has left its gateways between its last start and the layout of `sources`. Its
-/// token file then has operators that a start would have retired.
+/// Returns the gateways that the host of `directory` runs in `fleet`.
+fn list_source_gateways(fleet: &Fleet, directory: &Path) -> BTreeSet<usize> {
+    find_source_host(fleet, directory).map(|host_index| list_host_gateways(fleet, host_index)).unwrap_or_default()
+}
+
+/// Returns whether the host of `directory` has left its gateways between the last use of its token file and the layout of
+/// `sources`. That file then has operators that a start would have retired.
 fn has_left_gateway(
     history: &LayoutHistory,
     generation: &Generation,
     sources: &[SourceState],
     directory: &Path,
-) -> bool {
-    let Some(old_index) = find_old_index(generation, sources) else { return false };
-    let source = sources.iter().find(|source| source.directory == directory);
-    let first_index = source.and_then(|source| generation.find_layout(source.marker.as_ref()?)).unwrap_or(0);
-    let list_gateways = |fleet: Fleet| {
-        let host_index = find_source_host(&fleet, directory);
-        let is_member =
-            |&index: &usize| host_index.is_some_and(|host| fleet.gateways[index].host_indexes.contains(&host));
-        BTreeSet::from_iter((0..fleet.gateways.len()).filter(is_member))
+    fleet_id: FleetId,
+) -> Result<bool> {
+    let marker = sources.iter().find(|source| source.directory == directory).and_then(|source| source.marker.as_ref());
+    let origin = marker.and_then(|marker| marker.token_origin.clone());
+    // An earlier release's output has a token file, but leaves the host's record as it was.
+    let is_moved = origin.is_none() && marker.is_some_and(|marker| marker.is_moved_in && marker.layout_id.is_none());
+    let recorded_index = match read_token_origin(directory, Some(fleet_id))?.filter(|_| !is_moved).or(origin) {
+        Some(TokenOrigin::Unused) => return Ok(false),
+        Some(TokenOrigin::OtherFleet) => return Ok(true),
+        Some(TokenOrigin::Layout(id)) => generation.find_layout_by_id(&id),
+        Some(TokenOrigin::Unmoved(indexes)) => indexes.is_empty().then_some(0),
+        None => None,
     };
-    let memberships = Vec::from_iter((first_index..=old_index).map(|index| list_gateways(history.get_fleet(index))));
-    memberships.windows(2).any(|pair| !pair[0].is_empty() && pair[0].is_disjoint(&pair[1]))
+    let Some(old_index) = find_old_index(generation, sources) else { return Ok(false) };
+    let last_start_index = recorded_index.or_else(|| generation.find_layout(marker?)).unwrap_or(0);
+    let list_gateways = |index| list_source_gateways(&history.get_fleet(index), directory);
+    // A start without a gateway retires no operator.
+    let first_index = (0..=last_start_index).rfind(|&index| !list_gateways(index).is_empty()).unwrap_or(0);
+    let memberships = Vec::from_iter((first_index..=old_index).map(list_gateways));
+    Ok(memberships.windows(2).any(|pair| !pair[0].is_empty() && pair[0].is_disjoint(&pair[1])))
 }
 
 /// Returns the index of the latest layout that the data in `sources` fits, if it is known.
 fn find_old_index(generation: &Generation, sources: &[SourceState]) -> Option<usize> {
+    find_marked_index(generation, sources).or((generation.layouts.len() > 1).then_some(0))
+}
+
+/// As [`find_old_index`], by the markers alone.
+fn find_marked_index(generation: &Generation, sources: &[SourceState]) -> Option<usize> {
     let current_index = generation.layouts.len() - 1;
     let find_index = |source: &SourceState| {
         let marker = source.marker.as_ref()?;
@@ -219,7 +251,7 @@ fn find_old_index(generation: &Generation, sources: &[SourceState]) -> Option<us
         let is_arranged = marker.is_complete || marker.is_moved_in;
         generation.find_layout(marker).filter(|&index| index < current_index || is_arranged)
     };
-    sources.iter().filter_map(find_index).max().or((current_index > 0).then_some(0))
+    sources.iter().filter_map(find_index).max()
 }
 
 /// Returns the layout of [`find_old_index`], and the hosts whose data may be needed too.

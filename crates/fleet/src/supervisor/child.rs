@@ -157,6 +157,7 @@ impl GatewayProcess<'_> {
             replicas: gateway.replicas.clone(),
             replica_index: gateway.replica_index,
             token_file: gateway.token_file.clone(),
+            token_usage_file: gateway.token_usage_file.clone(),
             mavlink_base_port: gateway.mavlink_base_port,
             mavlink_signing_key: gateway.mavlink_signing_key,
             recorder_ring: Some(recorder.get_ring().clone()),

@@ -67,6 +67,7 @@ pub struct GatewayLaunch {
     pub replicas: Vec<ReplicaLink>,
     pub replica_index: usize,
     pub token_file: PathBuf,
+    pub token_usage_file: PathBuf,
     pub mavlink_base_port: Option<u16>,
     pub mavlink_signing_key: Option<[u8; 32]>,
 }

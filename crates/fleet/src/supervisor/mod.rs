@@ -24,7 +24,7 @@ pub(crate) mod relocation;
 mod resolver;
 mod scheduling;
 mod service;
-mod token_retirement;
+pub(crate) mod token_retirement;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;

@@ -7,7 +7,6 @@ use std::ops::Range;
 use anyhow::Context;
 use gerrow_airframe::LINK_BYTES;
 use gerrow_gateway::ReplicaLink;
-use gerrow_gateway::operators::TOKEN_FILE_NAME;
 use gerrow_law::MAX_STATE_BYTES;
 use gerrow_protocol::config::{Fingerprint, guess_clock_offset_ns};
 use gerrow_record::{Process, Role};
@@ -20,6 +19,7 @@ use super::devices::DeviceLaunch;
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::ports::{PortProbe, check_mavlink_ports};
 use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
+use super::token_retirement::{get_token_path, get_usage_path};
 use super::{RuntimeOptions, SupervisorConfig, limits};
 use crate::{AddressBook, ProcessId, read_hexadecimal_key};
 
@@ -249,7 +249,8 @@ fn prepare_gateway(
         listen_address: ports.bind_gateway(addresses, aircraft, replica_index)?,
         replicas: links.collect(),
         replica_index,
-        token_file: settings.token_file.clone().unwrap_or_else(|| config.directory.join(TOKEN_FILE_NAME)),
+        token_file: get_token_path(config, config.fleet.get_gateway_index(aircraft)),
+        token_usage_file: get_usage_path(&config.directory),
         mavlink_base_port: settings.mavlink_base_port,
         mavlink_signing_key: settings.mavlink_signing_key_file.as_deref().map(read_hexadecimal_key).transpose()?,
     })

@@ -14,9 +14,11 @@ use gerrow_runtime::files::{create_directory_durably, find_unused_path};
 
 use super::log::log_warning;
 use super::readiness::Readiness;
-use super::token_retirement::{record_gateways, retire_foreign_operators};
+use super::token_retirement::{
+    find_recorded_layout, record_gateways, retire_foreign_operators, retire_unmoved_operators,
+};
 use super::{SupervisorConfig, get_data_root, list_gateway_indexes};
-use crate::layout::{Marker, Memory, Status, Store, format_list, get_retired_root};
+use crate::layout::{Marker, Memory, Status, Store, TokenOrigin, format_list, get_retired_root};
 use crate::{AddressBook, Fleet, ProcessId};
 
 pub(super) const MOVE_ADVICE: &str =
@@ -213,11 +215,17 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
     let status = Status {
         is_ready: is_prepared || has_own_data || old_marker.is_restored,
         has_data: !stores.is_empty(),
-        marker: if must_wait { old_marker } else { marker.clone() },
+        marker: if must_wait { old_marker.clone() } else { marker.clone() },
     };
     // A move that the host has missed may have given its gateway's index to another.
-    let was_absent = passed_layouts.iter().skip(1).any(|layout| !layout.witness_indexes.contains(host_index));
-    let token_gateway_indexes = if !is_prepared && has_survived && was_absent {
+    let has_missed_move = |index: usize| {
+        let mut later_layouts = layouts[index..layouts.len() - 1].iter().skip(1);
+        !layouts[index].survives_change
+            && later_layouts.clone().any(|layout| layout.survives_change)
+            && later_layouts.any(|layout| !layout.witness_indexes.contains(host_index))
+    };
+    let token_layout_index = old_index.or_else(|| find_recorded_layout(directory, generation?));
+    let token_gateway_indexes = if !old_marker.is_restored && token_layout_index.is_some_and(has_missed_move) {
         Some(BTreeSet::new())
     } else {
         let moved_indexes =
@@ -260,6 +268,9 @@ impl Inspection {
                 Some(id) == self.marker.layout_id.as_ref()
             })
         };
+        if let Some(Marker { token_origin: Some(TokenOrigin::Unmoved(indexes)), .. }) = &self.stored_marker {
+            retire_unmoved_operators(config, indexes)?;
+        }
         if !self.stored_marker.as_ref().is_some_and(is_arranged) {
             retire_foreign_operators(config, self.token_gateway_indexes.clone())?;
         }

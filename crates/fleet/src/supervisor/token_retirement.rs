@@ -1,7 +1,8 @@
 //! Keeps a host from carrying the operators of a gateway that it has left into the next one.
 //!
-//! A token file names no gateway, and gets no revocation once its host has left. So the host records the indexes of its
-//! gateways, outside `data/`, which `gerrow move-data` or an operator may replace while the token file stays.
+//! A token file names no gateway, and gets no revocation once its host has left. It belongs to the gateways that last used it
+//! on this host, or for which `gerrow move-data` wrote it. [`LastGateways`] names those, and [`UsedTokens`] shows whether a
+//! file is theirs. Both are outside `data/`, which may be replaced while the token file stays.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -9,24 +10,32 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use gerrow_gateway::FleetId;
-use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile, is_marked_as_replicated};
-use gerrow_record::Manifest;
-use gerrow_runtime::files::{find_unused_path, inherit_owner};
+use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile, UsedTokens, is_marked_as_replicated};
+use gerrow_record::{Manifest, get_record_directory};
+use gerrow_runtime::files::{find_unused_path, ignore_absence, inherit_owner};
 use serde::{Deserialize, Serialize};
 
 use super::log::log_warning;
 use super::{SupervisorConfig, list_gateway_indexes};
 use crate::keys::replace_file;
-use crate::layout::{Memory, Store, get_retired_root};
-use crate::read_fleet_id;
+use crate::layout::{Generation, Memory, Store, TokenOrigin, get_retired_root};
+use crate::{Fleet, read_fleet_id};
 
-/// The gateways of the host's last start. A host that has never run one has no such file.
-#[derive(PartialEq, Serialize, Deserialize)]
+/// Records without a version lack `layout_id`, and their gateways wrote no [`UsedTokens`].
+const VERSION: Option<u32> = Some(2);
+/// Differs from every fleet's ID.
+const UNKNOWN_FLEET_ID: &str = "unknown";
+
+/// The owner of the host's token file. A host that has never run a gateway has no such record.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct LastGateways {
+    version: Option<u32>,
+    /// Empty once the host has started without a gateway.
     indexes: BTreeSet<usize>,
     /// `None` with a key file that is older than fleet IDs.
     fleet_id: Option<String>,
     has_local_fleet_id: bool,
+    layout_id: Option<String>,
 }
 
 /// The name matches `tokens.json*`, so that the record is restored and deleted with the token file that it describes.
@@ -34,8 +43,23 @@ fn get_record_path(directory: &Path) -> PathBuf {
     directory.join(TOKEN_FILE_NAME).with_added_extension("gateways")
 }
 
+pub(super) fn get_usage_path(directory: &Path) -> PathBuf {
+    UsedTokens::get_path(&directory.join(TOKEN_FILE_NAME))
+}
+
+pub(super) fn get_token_path(config: &SupervisorConfig, gateway_index: usize) -> PathBuf {
+    config.fleet.gateways[gateway_index].token_file.clone().unwrap_or_else(|| config.directory.join(TOKEN_FILE_NAME))
+}
+
+/// A damaged record counts as absent.
+fn try_read_record(directory: &Path) -> Result<Option<LastGateways>> {
+    let path = get_record_path(directory);
+    let bytes = ignore_absence(fs::read(&path)).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes.and_then(|bytes| toml::from_slice(&bytes).ok()))
+}
+
 fn read_record(directory: &Path) -> Option<LastGateways> {
-    toml::from_str(&fs::read_to_string(get_record_path(directory)).ok()?).ok()
+    try_read_record(directory).ok()?
 }
 
 fn write_record(directory: &Path, record: &LastGateways) -> Result<()> {
@@ -43,11 +67,20 @@ fn write_record(directory: &Path, record: &LastGateways) -> Result<()> {
 }
 
 /// Returns `None` for a host that has never run a gateway. Earlier releases wrote no record, so their other files stand in.
-fn find_last_indexes(config: &SupervisorConfig) -> Option<BTreeSet<usize>> {
-    (read_record(&config.directory).map(|record| record.indexes))
-        .or_else(|| find_journal_indexes(config))
-        .or_else(|| find_manifest_indexes(config))
-        .or_else(|| is_marked_as_replicated(&config.directory.join(TOKEN_FILE_NAME)).then(BTreeSet::new))
+/// Of those, only `data/` shows the fleet.
+fn find_last_gateways(config: &SupervisorConfig) -> Option<LastGateways> {
+    let create_record = |indexes| LastGateways {
+        indexes,
+        fleet_id: config.keys.fleet_id.map(|id| id.to_string()),
+        ..LastGateways::default()
+    };
+    (read_record(&config.directory))
+        .or_else(|| find_journal_indexes(config).map(create_record))
+        .or_else(|| has_flown_with_local_fleet_id(config).then(|| create_record([0].into())))
+        .or_else(|| {
+            has_gateway_history(&config.directory)
+                .then(|| LastGateways { fleet_id: Some(UNKNOWN_FLEET_ID.into()), ..LastGateways::default() })
+        })
 }
 
 fn find_journal_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorConfig) -> Option<BTreeSet<usize>> {
@@ -58,16 +91,15 @@ fn find_journal_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorCo
     (!indexes.is_empty() || retired_roots.any(has_journal)).then_some(indexes)
 }
 
-/// Returns the current gateways of the aircraft whose gateway the host ran in its last recorded flight.
-fn find_manifest_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorConfig) -> Option<BTreeSet<usize>> {
-    let manifest = Manifest::read_file(directory).ok()?;
-    let was_served = |&aircraft: &u32| {
-        Memory::Journal.list_recorded_hosts(&manifest, aircraft).contains(&(manifest.host_index as usize))
+/// Returns whether the last recorded flight or the token file's marker shows that the host has run a gateway of any fleet.
+fn has_gateway_history(directory: &Path) -> bool {
+    let has_served_aircraft = |manifest: Manifest| {
+        (0..manifest.aircraft_count).any(|aircraft| {
+            Memory::Journal.list_recorded_hosts(&manifest, aircraft).contains(&(manifest.host_index as usize))
+        })
     };
-    let served_aircraft = Vec::from_iter((0..manifest.aircraft_count).filter(was_served));
-    let remaining_aircraft = served_aircraft.iter().filter(|&&aircraft| aircraft < fleet.aircraft_count);
-    (!served_aircraft.is_empty())
-        .then(|| remaining_aircraft.map(|&aircraft| fleet.get_gateway_index(aircraft)).collect())
+    Manifest::read_file(directory).is_ok_and(has_served_aircraft)
+        || is_marked_as_replicated(&directory.join(TOKEN_FILE_NAME))
 }
 
 /// Returns whether the fleet ID is from the directory's `fleet.id`, which `gerrow up` generates again after a disk loss.
@@ -75,14 +107,25 @@ fn has_local_fleet_id(config: &SupervisorConfig) -> bool {
     read_fleet_id(&config.directory.join("fleet.id")).is_ok_and(|id| id.is_some() && id == config.keys.fleet_id)
 }
 
-fn is_from_other_fleet(config: &SupervisorConfig) -> bool {
-    let has_comparable_id = |record: &LastGateways| !(record.has_local_fleet_id && has_local_fleet_id(config));
-    let last_id = read_record(&config.directory).filter(has_comparable_id).and_then(|record| record.fleet_id);
-    last_id.zip(config.keys.fleet_id).is_some_and(|(last_id, own_id)| last_id != own_id.to_string())
+/// Returns whether the last recorded flight was one of `gerrow up` with the current `fleet.id`.
+fn has_flown_with_local_fleet_id(config @ SupervisorConfig { directory, .. }: &SupervisorConfig) -> bool {
+    let [id_time, record_time] = [directory.join("fleet.id"), get_record_directory(directory)]
+        .map(|path| fs::metadata(path).and_then(|file| file.modified()).ok());
+    has_local_fleet_id(config)
+        && id_time <= record_time
+        && Manifest::read_file(directory).is_ok_and(|manifest| manifest.host_count == 1)
 }
 
-fn list_own_indexes(SupervisorConfig { fleet, host_index, .. }: &SupervisorConfig) -> BTreeSet<usize> {
-    (0..fleet.gateways.len()).filter(|&index| fleet.gateways[index].host_indexes.contains(host_index)).collect()
+fn is_from_other_fleet(config: &SupervisorConfig, record: &LastGateways) -> bool {
+    !(record.has_local_fleet_id && has_local_fleet_id(config)) && has_other_fleet_id(record, config.keys.fleet_id)
+}
+
+fn has_other_fleet_id(record: &LastGateways, own_id: Option<FleetId>) -> bool {
+    record.fleet_id.as_ref().zip(own_id).is_some_and(|(last_id, own_id)| *last_id != own_id.to_string())
+}
+
+pub(crate) fn list_host_gateways(fleet: &Fleet, host_index: usize) -> BTreeSet<usize> {
+    (0..fleet.gateways.len()).filter(|&index| fleet.gateways[index].host_indexes.contains(&host_index)).collect()
 }
 
 /// Removes the operators from the host's token files if it has left all the gateways that it once ran. Each file stays,
@@ -91,26 +134,47 @@ pub(super) fn retire_foreign_operators(
     config: &SupervisorConfig,
     known_indexes: Option<BTreeSet<usize>>,
 ) -> Result<()> {
-    let (own_indexes, gateways) = (list_own_indexes(config), &config.fleet.gateways);
-    let last_indexes = known_indexes.or_else(|| find_last_indexes(config));
-    if !is_from_other_fleet(config) && last_indexes.is_none_or(|indexes| !indexes.is_disjoint(&own_indexes)) {
-        return Ok(());
-    }
-    for index in own_indexes {
-        let path = match &gateways[index].token_file {
-            // The only gateway has the revocations itself, and its hosts may share this file.
-            Some(_) if gateways.len() == 1 => continue,
-            Some(path) => path.clone(),
-            None => config.directory.join(TOKEN_FILE_NAME),
-        };
-        retire_operators(&path)
-            .with_context(|| format!("{} is from a gateway that this host has left; move it away", path.display()))?;
+    let (own_indexes, record) = (list_host_gateways(&config.fleet, config.host_index), find_last_gateways(config));
+    let has_left_fleet = record.as_ref().is_some_and(|record| is_from_other_fleet(config, record));
+    let last_indexes = known_indexes.or(record.map(|record| record.indexes));
+    // The only gateway has this fleet's revocations itself, and its hosts may share this file.
+    let may_share_file = matches!(&config.fleet.gateways[..], [gateway] if gateway.token_file.is_some());
+    if has_left_fleet || !may_share_file && last_indexes.is_some_and(|indexes| indexes.is_disjoint(&own_indexes)) {
+        own_indexes.into_iter().try_for_each(|index| retire_operators(config, &get_token_path(config, index)))?;
     }
     Ok(())
 }
 
-fn retire_operators(path: &Path) -> Result<()> {
-    if TokenFile::read_file(path)?.is_none_or(|tokens| tokens.iter_operators().next().is_none()) {
+/// As [`retire_foreign_operators`], for a token file that `gerrow move-data` has not replaced. It is valid if it is from one
+/// of the old layout's gateways `predecessor_indexes`.
+pub(super) fn retire_unmoved_operators(config: &SupervisorConfig, predecessor_indexes: &BTreeSet<usize>) -> Result<()> {
+    let record = read_record(&config.directory);
+    let has_left_fleet = record.as_ref().is_some_and(|record| is_from_other_fleet(config, record));
+    let has_left_gateway = match record {
+        Some(record) => record.indexes.is_disjoint(predecessor_indexes),
+        None => predecessor_indexes.is_empty() && has_gateway_history(&config.directory),
+    };
+    // The operator copies a configured `token_file` to the gateway's new hosts.
+    let is_foreign =
+        |&index: &usize| has_left_fleet || has_left_gateway && config.fleet.gateways[index].token_file.is_none();
+    let mut indexes = list_host_gateways(&config.fleet, config.host_index).into_iter().filter(is_foreign);
+    indexes.try_for_each(|index| retire_operators(config, &get_token_path(config, index)))
+}
+
+/// Returns whether no gateway of this host has used `tokens`, the contents of `path`.
+fn is_unused_file(directory: &Path, path: &Path, tokens: &TokenFile) -> bool {
+    // `gerrow token add` creates an empty set beside a new file, which an earlier release's gateway can't have used.
+    let is_recorded = read_record(directory).is_some_and(|record| record.version.is_some());
+    let usage_path = if is_recorded { get_usage_path(directory) } else { UsedTokens::get_path(path) };
+    UsedTokens::read_file(&usage_path).is_some_and(|used| used.is_disjoint(tokens))
+}
+
+fn retire_operators(config: &SupervisorConfig, path: &Path) -> Result<()> {
+    let describe_failure = || format!("{} is from a gateway that this host has left; move it away", path.display());
+    let is_valid = |tokens: TokenFile| {
+        tokens.iter_operators().next().is_none() || is_unused_file(&config.directory, path, &tokens)
+    };
+    if TokenFile::read_file(path).with_context(describe_failure)?.is_none_or(is_valid) {
         return Ok(());
     }
     let retired_path = find_unused_path(|number| path.with_added_extension(format!("retired-{number}")));
@@ -118,7 +182,8 @@ fn retire_operators(path: &Path) -> Result<()> {
         fs::copy(path, &retired_path).and_then(|_| fs::File::open(&retired_path)?.sync_all())?;
         tokens.clear_operators();
         Ok(())
-    })?;
+    })
+    .with_context(describe_failure)?;
     log_warning(format_args!(
         "The operators of {} are from a gateway that this host has left, and are now in {}. A replica gets its operators \
          from the others; for a single gateway, run `gerrow token add`.",
@@ -128,17 +193,83 @@ fn retire_operators(path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn record_gateways(config: &SupervisorConfig) -> Result<()> {
-    let record = LastGateways {
-        indexes: list_own_indexes(config),
-        fleet_id: config.keys.fleet_id.map(|id| id.to_string()),
-        has_local_fleet_id: has_local_fleet_id(config),
+/// Makes the host's gateways the owners of its token files. Without a gateway, those remain the earlier fleet's.
+pub(super) fn record_gateways(config @ SupervisorConfig { directory, keys, .. }: &SupervisorConfig) -> Result<()> {
+    let indexes = list_host_gateways(&config.fleet, config.host_index);
+    let record = if indexes.is_empty() {
+        let Some(record) = find_last_gateways(config) else { return Ok(()) };
+        LastGateways { indexes, ..record }
+    } else {
+        LastGateways {
+            version: VERSION,
+            indexes,
+            fleet_id: keys.fleet_id.map(|id| id.to_string()),
+            has_local_fleet_id: has_local_fleet_id(config),
+            layout_id: keys.generation.as_ref().map(|generation| generation.get_current().layout_id.clone()),
+        }
     };
-    let has_never_run_gateway = record.indexes.is_empty() && find_last_indexes(config).is_none();
-    if has_never_run_gateway || read_record(&config.directory).as_ref() == Some(&record) {
+    if read_record(directory).as_ref() != Some(&record) {
+        write_record(directory, &record)?;
+    }
+    if record.indexes.is_empty() {
         return Ok(());
     }
-    write_record(&config.directory, &record)
+    let paths = record.indexes.iter().map(|&index| get_token_path(config, index));
+    record_used_tokens(directory, paths.chain([directory.join(TOKEN_FILE_NAME)]))
+}
+
+fn record_used_tokens(directory: &Path, token_paths: impl IntoIterator<Item = PathBuf>) -> Result<()> {
+    let (usage_path, mut tokens) = (get_usage_path(directory), TokenFile::default());
+    for path in token_paths {
+        tokens.include_tokens(TokenFile::read_file(&path)?.unwrap_or_default());
+    }
+    UsedTokens::create_or_extend_file(&usage_path, &tokens)
+        .with_context(|| format!("cannot write {}", usage_path.display()))
+}
+
+/// Makes the gateways `indexes` the owners of the token file that `gerrow move-data` has written to `directory`.
+pub(crate) fn record_moved_tokens(
+    directory: &Path,
+    indexes: BTreeSet<usize>,
+    fleet_id: FleetId,
+    layout_id: &str,
+) -> Result<()> {
+    let (fleet_id, layout_id) = (Some(fleet_id.to_string()), Some(layout_id.into()));
+    write_record(
+        directory,
+        &LastGateways { version: VERSION, indexes, fleet_id, has_local_fleet_id: false, layout_id },
+    )?;
+    record_used_tokens(directory, [directory.join(TOKEN_FILE_NAME)])
+}
+
+/// Returns the index of the layout under which a gateway last used the token file of `directory`.
+pub(super) fn find_recorded_layout(directory: &Path, generation: &Generation) -> Option<usize> {
+    generation.find_layout_by_id(&read_record(directory)?.layout_id?)
+}
+
+/// Returns what the record in `directory` tells the fleet `fleet_id` about the token file, if anything.
+pub(crate) fn read_token_origin(directory: &Path, fleet_id: Option<FleetId>) -> Result<Option<TokenOrigin>> {
+    let Some(record) = try_read_record(directory)? else { return Ok(None) };
+    Ok(if has_unused_file(directory) {
+        Some(TokenOrigin::Unused)
+    } else if has_other_fleet_id(&record, fleet_id) {
+        Some(TokenOrigin::OtherFleet)
+    } else {
+        record.layout_id.map(TokenOrigin::Layout)
+    })
+}
+
+fn has_unused_file(directory: &Path) -> bool {
+    let path = directory.join(TOKEN_FILE_NAME);
+    matches!(TokenFile::read_file(&path), Ok(Some(tokens)) if is_unused_file(directory, &path, &tokens))
+}
+
+/// As [`read_token_origin`], for a host's whole directory, which also shows if it has never run a gateway.
+pub(crate) fn find_token_origin(directory: &Path, fleet_id: Option<FleetId>) -> Result<Option<TokenOrigin>> {
+    if try_read_record(directory)?.is_some() {
+        return read_token_origin(directory, fleet_id);
+    }
+    Ok((!has_gateway_history(directory) || has_unused_file(directory)).then_some(TokenOrigin::Unused))
 }
 
 /// Keeps the operators of a host whose data passes from the fleet `old_id` to `new_id`.

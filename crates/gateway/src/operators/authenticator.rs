@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::shared_merge::SharedMerge;
-use super::{Operator, Rights, TokenFile, confirmation};
+use super::{Operator, Rights, TokenFile, UsedTokens, confirmation};
 use crate::api::ApiError;
 use crate::replication::get_epoch;
 use crate::{Gateway, InvalidSettings};
@@ -53,6 +53,7 @@ struct Cache {
 
 pub struct Authenticator {
     path: PathBuf,
+    usage_path: Option<PathBuf>,
     is_replicated: bool,
     cache: Mutex<Cache>,
     shared_merge: SharedMerge,
@@ -82,7 +83,18 @@ impl Authenticator {
         );
         let tokens = (has_file || !is_loopback).then(TokenFile::default);
         let cache = Mutex::new(Cache { tokens, ..Cache::default() });
-        Ok(Self { path, is_replicated, cache, shared_merge: SharedMerge::default() })
+        Ok(Self { path, usage_path: None, is_replicated, cache, shared_merge: SharedMerge::default() })
+    }
+
+    /// Keeps the [`UsedTokens`] in `usage_path` current.
+    pub fn track_usage(self, usage_path: PathBuf) -> Self {
+        Self { usage_path: Some(usage_path), ..self }
+    }
+
+    fn record_usage(&self, tokens: &TokenFile) {
+        if let Some(path) = &self.usage_path {
+            UsedTokens::extend_file(path, tokens);
+        }
     }
 
     pub fn requires_token(&self) -> bool {
@@ -123,6 +135,8 @@ impl Authenticator {
         gateway: &Gateway,
     ) -> Result<Option<TokenFile>, ApiError> {
         if !self.is_replicated {
+            // The gateway owns the change before `gerrow token` returns.
+            drop(self.refresh_cache());
             return Ok(None);
         }
         self.wait_until_current(gateway, Instant::now()).await?;
@@ -138,6 +152,7 @@ impl Authenticator {
             let (file, is_edited) = file.map_err(|error| ApiError::Unavailable(format!("{error:#}")))?.unzip();
             // A deleted file must not open the gateway to everyone.
             let mut tokens = file.clone().unwrap_or_default();
+            self.record_usage(&tokens);
             if self.is_replicated {
                 // A file that `gerrow token` wrote lists its revocations. It may be a new one, or an old copy.
                 if let Some(previous) = cache.file.as_ref().filter(|_| is_edited == Some(true)) {
@@ -157,6 +172,15 @@ impl Authenticator {
             tokio::spawn(self.clone().replicate_tokens(gateway.clone()));
         } else {
             confirmation::mark_as_tracked(&self.path);
+            tokio::spawn(self.clone().poll_file());
+        }
+    }
+
+    /// Records the use of a copied or edited file even if no request arrives.
+    async fn poll_file(self: Arc<Self>) {
+        loop {
+            drop(self.refresh_cache());
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -230,6 +254,7 @@ impl Authenticator {
     }
 
     fn store_tokens(&self, tokens: TokenFile) -> Result<()> {
+        self.record_usage(&tokens);
         let _ = confirmation::mark_as_replicated(&self.path);
         TokenFile::update_file(&self.path, |file| {
             file.include_tokens(tokens);
@@ -287,5 +312,33 @@ mod tests {
         fs::write(&edited_path, r#"{"version": 1, "operators": []}"#).unwrap();
         fs::rename(edited_path, &path).unwrap();
         assert!(!is_accepted(&second_token));
+    }
+
+    #[test]
+    fn token_is_recorded_as_used_before_it_is_accepted_or_stored() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(TOKEN_FILE_NAME);
+        let usage_path = UsedTokens::get_path(&path);
+        let [local, replicated, late] = ["local", "replicated", "late"].map(|name| {
+            let mut tokens = TokenFile::default();
+            tokens.insert_token(Operator { name: name.into(), rights: Rights::View }, name);
+            tokens
+        });
+        let list_usage = || {
+            UsedTokens::read_file(&usage_path).map(|used| [&local, &replicated].map(|tokens| !used.is_disjoint(tokens)))
+        };
+        UsedTokens::create_or_extend_file(&usage_path, &TokenFile::default()).unwrap();
+        let authenticator = Authenticator::new(path.clone(), true, true).unwrap().track_usage(usage_path.clone());
+        TokenFile::update_file(&path, |tokens| Ok(std::mem::replace(tokens, local.clone()))).unwrap();
+        assert_eq!(list_usage(), Some([false, false]));
+        authenticator.authenticate_token(Some("local")).unwrap();
+        assert_eq!(list_usage(), Some([true, false]));
+        authenticator.store_tokens(replicated.clone()).unwrap();
+        assert_eq!(list_usage(), Some([true, true]));
+
+        // After an interrupted write, a set with only the later hashes would be incomplete.
+        fs::write(&usage_path, "").unwrap();
+        authenticator.store_tokens(late).unwrap();
+        assert_eq!(list_usage(), None);
     }
 }

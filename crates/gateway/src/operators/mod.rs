@@ -5,6 +5,7 @@
 mod authenticator;
 mod confirmation;
 mod shared_merge;
+mod usage;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -25,6 +26,7 @@ use utoipa::ToSchema;
 use crate::api::ApiError;
 pub(crate) use authenticator::{Authenticator, VALUE_KEY, describe_missing_token};
 pub use confirmation::{GroupTokens, fetch_group_tokens, is_marked_as_replicated, mark_as_replicated};
+pub use usage::UsedTokens;
 
 const TOKEN_FILE_VERSION: u32 = 1;
 
@@ -267,6 +269,10 @@ impl TokenFile {
 
     pub fn iter_operators(&self) -> impl Iterator<Item = &Operator> {
         self.operators.iter().map(|entry| &entry.operator)
+    }
+
+    fn iter_hashes(&self) -> impl Iterator<Item = TokenHash> {
+        self.operators.iter().map(|entry| entry.token_hash).chain(self.revoked.iter().copied())
     }
 
     fn find_operator(&self, token: &str) -> Option<&Operator> {
