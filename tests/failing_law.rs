@@ -27,6 +27,9 @@ const FAILURES: [(&str, bool); 5] =
 /// Added to the heading of a failure, which then begins once the file `FAILURE_FILE_NAME` exists.
 const LATE_HEADING_DEG: usize = 200;
 const FAILURE_FILE_NAME: &str = "fail-now";
+/// While this file exists too, that failure spares the first `SPARED_FRAME_COUNT` frames after each reset.
+const DELAY_FILE_NAME: &str = "fail-after-reset";
+const SPARED_FRAME_COUNT: u32 = 3;
 /// With this heading, the law then sleeps through a frame in each call.
 const OVERRUN_HEADING_DEG: usize = 300;
 /// While this file exists, the law aborts if it has only one sample.
@@ -50,13 +53,22 @@ impl ControlLaw for FailingLaw {
     const SAFE_OUTPUT: Output = Output { throttle: 0.35 };
     const INITIAL_SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 90.0, airspeed_m_s: 150.0 };
 
-    type State = ();
+    /// The frames since the reset.
+    type State = u32;
     type Sensors = Sensors;
     type Output = Output;
 
-    fn initialize_state(&self, _: &Output, _: &Setpoints) {}
+    fn initialize_state(&self, _: &Output, _: &Setpoints) -> u32 {
+        0
+    }
 
-    fn compute_output(&self, _: &mut (), sensors: &Sensors, flags: SensorFlags, setpoints: &Setpoints) -> Output {
+    fn compute_output(
+        &self,
+        frame_count: &mut u32,
+        sensors: &Sensors,
+        flags: SensorFlags,
+        setpoints: &Setpoints,
+    ) -> Output {
         if let Ok(limit) = std::env::var(CALL_LIMIT_VARIABLE) {
             match CALL_COUNT.fetch_add(1, Ordering::Relaxed) {
                 count if count == limit.parse::<u32>().unwrap() => std::process::abort(),
@@ -68,6 +80,10 @@ impl ControlLaw for FailingLaw {
             return Output { throttle: 0.4 + offset };
         }
         let heading_deg = setpoints.heading_deg as usize;
+        *frame_count += 1;
+        if *frame_count <= SPARED_FRAME_COUNT && Path::new(DELAY_FILE_NAME).exists() {
+            return Output { throttle: 0.4 };
+        }
         let is_late = Path::new(FAILURE_FILE_NAME).exists();
         if is_late && heading_deg == OVERRUN_HEADING_DEG {
             std::thread::sleep(Duration::from_millis(25));
@@ -154,6 +170,20 @@ fn check_late_failure(index: usize, name: &str, has_restart: bool) {
     println!("test failing_law: late {name} ... ok");
 }
 
+/// P5: the law computes each reset, and fails a few frames later.
+fn check_failure_after_each_reset(index: usize, name: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let service = start_fleet(directory.path());
+    service.wait_until_healthy(None);
+    execute_heading(directory.path(), &service, LATE_HEADING_DEG + index);
+    for file_name in [DELAY_FILE_NAME, FAILURE_FILE_NAME] {
+        std::fs::write(directory.path().join(file_name), "").unwrap();
+    }
+    service.wait_for_aircraft(|aircraft| aircraft["mode"] == "flying" && aircraft["setpoints"]["heading_deg"] == 90.0);
+    assert_eq!(service.release_cargo("after"), "executed");
+    println!("test failing_law: {name} after each reset ... ok");
+}
+
 /// P2, P5: a law that overruns blocks neither a discrete command nor a correction. Sleep is no evidence against the setpoint.
 fn check_late_overrun() {
     let directory = tempfile::tempdir().unwrap();
@@ -169,8 +199,11 @@ fn check_late_overrun() {
 }
 
 /// P2: the channels omit the reset after its crashes, so the rollback is the first that they compute on the restored sensors.
-fn check_crash_on_samples() {
+fn check_crash_on_samples(computes_reset: bool) {
     let directory = tempfile::tempdir().unwrap();
+    if computes_reset {
+        std::fs::write(directory.path().join(DELAY_FILE_NAME), "").unwrap();
+    }
     let service = start_fleet(directory.path());
     let aircraft = service.wait_until_healthy(None);
     execute_heading(directory.path(), &service, 120);
@@ -179,6 +212,10 @@ fn check_crash_on_samples() {
     pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
     // Each channel crashes in flight, and in two resets.
     wait::wait_until("nine crashes", || (service.read_output().matches("SIGABRT").count() >= 9).then_some(()));
+    if computes_reset {
+        wait_for_refused_rollback(&service);
+        assert_eq!(service.release_cargo("meanwhile"), "executed");
+    }
     pids.into_iter().for_each(|pid| send_signal(pid, Signal::CONT));
     service.wait_until_healthy(None);
     // It executes after any rollback.
@@ -210,9 +247,11 @@ fn main() -> ExitCode {
     }
     check_determinism_verdicts();
     check_late_overrun();
-    check_crash_on_samples();
+    check_crash_on_samples(false);
+    check_crash_on_samples(true);
     for (heading_deg, (name, ends_process)) in FAILURES.into_iter().enumerate() {
         check_failure(heading_deg, name, ends_process);
+        check_failure_after_each_reset(heading_deg, name);
         if ends_process {
             check_late_failure(heading_deg, name, name == "abort");
         }

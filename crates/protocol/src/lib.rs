@@ -32,7 +32,7 @@ pub mod uplink;
 pub mod wire;
 mod withdrawals;
 
-pub use channel::{FailureCounter, ResetFailure};
+pub use channel::{FailureCounter, LawRun, ResetFailure, RunStore};
 pub use controller::decode_stored_entry;
 pub use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 pub use onboard::OnboardNode;

@@ -8,7 +8,7 @@ use gerrow_law::Law;
 use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Role};
 
 use crate::actuator::DiscreteActuator;
-use crate::channel::{Channel, FailureCounter, ResetGuard};
+use crate::channel::{Channel, FailureCounter, LateFailures, ResetGuard, RunStore};
 use crate::clock::{ClockOutput, FrameClock};
 use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint, Machine};
@@ -98,6 +98,14 @@ impl OnboardNode {
     pub fn with_failure_counter(mut self, counter: Rc<dyn FailureCounter>) -> Self {
         if let AnyMachine::Channel(channel) = &mut self.machine {
             channel.reset_guard = ResetGuard(Some(counter));
+        }
+        self
+    }
+
+    /// Lets a channel outlast a law that crashes or hangs soon after each reset. The other roles ignore `store`.
+    pub fn with_run_store(mut self, store: Option<impl RunStore + 'static>) -> Self {
+        if let (AnyMachine::Channel(channel), Some(store)) = (&mut self.machine, store) {
+            channel.late_failures = LateFailures::new(Rc::new(store));
         }
         self
     }

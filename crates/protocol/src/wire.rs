@@ -8,7 +8,7 @@ use crate::keys::{KeyRing, Tag};
 use crate::message::Message;
 use crate::node::{Action, Outbox, TrafficClass};
 
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 
 /// Fits an MTU of 1500 with IPv6 and UDP headers.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;

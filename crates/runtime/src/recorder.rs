@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
-use gerrow_protocol::{FailureCounter, ResetFailure};
+use gerrow_protocol::{FailureCounter, LawRun, ResetFailure, RunStore};
 use gerrow_record::{Event, Frame, Note, Process, encode_entry};
 
 use crate::Mailbox;
@@ -92,6 +92,20 @@ impl FailureCounter for Ring {
 
     fn read_clocks_ns(&self) -> (i64, i64) {
         (read_monotonic_ns(), read_thread_cpu_time_ns())
+    }
+}
+
+impl RunStore for Mailbox {
+    fn read_run(&self) -> Option<LawRun> {
+        self.clone().take_message()
+    }
+
+    fn write_run(&self, run: &LawRun) {
+        self.post_message(run).expect("the mailbox has LawRun::MAX_BYTES");
+    }
+
+    fn read_cpu_time_ns(&self) -> i64 {
+        read_thread_cpu_time_ns()
     }
 }
 

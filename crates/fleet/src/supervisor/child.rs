@@ -72,14 +72,17 @@ pub fn run_child<E: Executor>(law: &Arc<dyn Law>, factory: Option<&dyn DriverFac
     let membership = launch.memberships.first().context("the process is on no aircraft's bus")?;
     let route_memory = membership.route_mailbox.clone().map(|region| SharedMemory::map_file(&shared_file, region));
     let route_updates = route_memory.transpose()?.map(Mailbox::new);
+    let run_memory = membership.run_mailbox.clone().map(|region| SharedMemory::map_file(&shared_file, region));
+    let run_store = run_memory.transpose()?.map(Mailbox::new);
     drop(shared_file);
-    E::run_onboard(OnboardProcess { launch: &launch, membership, route_updates, drivers, recorder, law })
+    E::run_onboard(OnboardProcess { launch: &launch, membership, route_updates, run_store, drivers, recorder, law })
 }
 
 pub struct OnboardProcess<'a> {
     pub launch: &'a Launch,
     membership: &'a Membership,
     route_updates: Option<Mailbox>,
+    run_store: Option<Mailbox>,
     drivers: Drivers,
     recorder: Recorder,
     law: &'a Arc<dyn Law>,
@@ -98,7 +101,7 @@ impl OnboardProcess<'_> {
         wrap_node: impl FnOnce(NodeConfig, Arc<dyn Law>, &dyn Fn(NodeConfig, Arc<dyn Law>) -> OnboardNode) -> N,
         mut finish_actions: impl FnMut(&mut N),
     ) -> anyhow::Result<()> {
-        let Self { launch, membership, route_updates, drivers, recorder, law } = self;
+        let Self { launch, membership, route_updates, run_store, drivers, recorder, law } = self;
         let (ring, mut config) = (recorder.get_ring().clone(), launch.create_node_config(membership)?);
         let bus = Bus::bind_endpoint(
             Router::new(membership.keys.clone(), membership.routes.clone(), route_updates),
@@ -115,6 +118,7 @@ impl OnboardProcess<'_> {
         let create_node = |config, law| {
             OnboardNode::new(config, law, drivers.sensor.clone(), read_monotonic_ns())
                 .with_failure_counter(Rc::new(ring.clone()))
+                .with_run_store(run_store.clone())
         };
         let mut node = wrap_node(config, Arc::clone(law), &create_node);
         // Start-up work is done at normal priority on any core, where it delays no frame.

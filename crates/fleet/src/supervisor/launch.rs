@@ -55,6 +55,8 @@ pub struct Membership {
     pub routes: Routes,
     /// Where it gets new routes. `None` if every host name had resolved at the start.
     pub route_mailbox: Option<Region>,
+    /// Where a channel keeps its law's latest run, for its next boot.
+    pub run_mailbox: Option<Region>,
     pub clock_offset_ns: i64,
     /// Where it gets the messages of `Supervisor::post_message`. `None` outside scenarios.
     pub mailbox: Option<Region>,

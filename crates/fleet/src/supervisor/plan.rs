@@ -8,6 +8,7 @@ use anyhow::Context;
 use gerrow_airframe::LINK_BYTES;
 use gerrow_gateway::ReplicaLink;
 use gerrow_law::MAX_STATE_BYTES;
+use gerrow_protocol::LawRun;
 use gerrow_protocol::config::{Fingerprint, guess_clock_offset_ns};
 use gerrow_record::{Process, Role};
 use gerrow_runtime::clock::measure_wall_offset_ns;
@@ -45,6 +46,8 @@ pub struct Plan {
     pub mailboxes: BTreeMap<ProcessId, Region>,
     /// By aircraft.
     route_mailboxes: BTreeMap<u32, Region>,
+    /// For each channel.
+    run_mailboxes: BTreeMap<ProcessId, Region>,
     memory: SharedMemory,
     pub devices: DeviceLaunch,
     pub addresses: AddressBook,
@@ -89,6 +92,8 @@ impl Plan {
                 mailboxes.insert(id, region);
             }
         }
+        let channels = rings.keys().filter(|id| Process::CHANNELS.contains(&id.process));
+        let run_mailboxes = channels.map(|&id| (id, allocate_region(LawRun::MAX_BYTES, 8))).collect();
         let mut route_mailboxes = BTreeMap::new();
         if !addresses.list_unresolved_hosts().is_empty() {
             let aircraft_numbers = fleet.list_aircraft(config.host_index).into_iter();
@@ -139,6 +144,7 @@ impl Plan {
             gateways,
             mailboxes,
             route_mailboxes,
+            run_mailboxes,
             memory,
             devices,
             addresses,
@@ -196,6 +202,7 @@ impl Plan {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
                 routes: self.addresses.get_routes(aircraft, config.host_index),
                 route_mailbox: self.route_mailboxes.get(&aircraft).cloned(),
+                run_mailbox: self.run_mailboxes.get(&ProcessId { aircraft, process }).cloned(),
                 clock_offset_ns: self.guess_clock_offset_ns(aircraft),
                 mailbox: self.mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })

@@ -17,6 +17,7 @@
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
 mod commands;
+mod late_failures;
 mod parent;
 mod reset_guard;
 mod samples;
@@ -28,6 +29,7 @@ use std::hash::{Hash, Hasher};
 use commands::CommandQueue;
 use gerrow_law::LawError;
 use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
+pub use late_failures::{LateFailures, LawRun, RunStore};
 use parent::{Parent, ParentTracker};
 pub use reset_guard::{FailureCounter, ResetFailure, ResetGuard};
 use samples::{FrozenSamples, SampleSet, SensorMask, create_mask, iter_sensors};
@@ -78,6 +80,7 @@ pub struct Channel {
     /// The latest epoch on whose reset the law has failed with the parent's setpoints.
     failed_epoch: Option<Epoch>,
     pub reset_guard: ResetGuard,
+    pub late_failures: LateFailures,
 }
 
 impl Channel {
@@ -208,13 +211,15 @@ impl Channel {
 
     /// Votes for the record of `parent` and `inputs`, once in each repair round.
     fn cast_vote(&mut self, parent: Parent, inputs: &FrameInputs, repair_round: u8, note: Note, context: &mut Context) {
-        if has_rollback(inputs) {
+        if let Some(rollback) = inputs.command.as_ref().filter(|_| has_rollback(inputs)) {
             // P2: an earlier failure may have had another cause than the setpoint, such as its samples.
             let plain = FrameInputs { command: None, ..inputs.clone() };
             self.cast_vote(parent, &plain, repair_round, note, context);
             let is_failure =
                 |attempt: &Attempt| (attempt.parent, attempt.digest) == (parent, None) && attempt.inputs == plain;
-            if !self.attempts.iter().any(is_failure) {
+            if !self.attempts.iter().any(is_failure)
+                || !self.late_failures.permits_rollback(self.frame, rollback.body.sequence)
+            {
                 return;
             }
         }
@@ -267,10 +272,16 @@ impl Channel {
         let result = if is_plain_reset {
             let arguments = (base.get_setpoints(law), inputs.samples.clone());
             let channel_index = context.get_process().get_index();
-            self.reset_guard.call_law((frame, channel_index), arguments, || compute_record(inputs, buffer))
+            let last_sequence = base.summary.map(|summary| summary.history.get_last_sequence()).unwrap_or_default();
+            self.late_failures.check_reset(frame, (arguments.0, last_sequence)).and_then(|()| {
+                self.reset_guard.call_law((frame, channel_index), arguments, || compute_record(inputs, buffer))
+            })
         } else if has_rollback(&inputs) {
             let compute_rollback = |samples| compute_record(FrameInputs { samples, ..inputs.clone() }, Vec::new());
             self.reset_guard.verify_rollback(compute_rollback).and_then(|()| compute_record(inputs, buffer))
+        } else if let Some(parent) = base.continued.filter(|_| inputs.command.is_none()) {
+            let (samples, states) = (inputs.samples.clone(), &self.parents.states);
+            self.late_failures.call_law((frame, &samples), (parent, states), || compute_record(inputs, buffer))
         } else {
             compute_record(inputs, buffer)
         };
@@ -308,6 +319,24 @@ impl Channel {
         self.recent_votes.insert_frame(frame);
         self.parents.states.insert_computed(computed);
         Some(digest)
+    }
+
+    /// While the law fails soon after each reset, replays that failure with the next setpoint, after the frame's vote.
+    fn replay_failed_run(&mut self, context: &mut Context) {
+        let (frame, failures) = (self.frame, &mut self.late_failures);
+        let Some(last_sequence) = failures.find_failing_sequence() else { return };
+        let command = self.commands.find_setpoint(frame, last_sequence).map(|command| &command.body);
+        if let Some(command) = command.filter(|command| {
+            command.sequence > last_sequence && self.commands.failed_setpoint != Some(command.sequence)
+        }) {
+            failures.observe_setpoint(frame, command);
+            if command.is_rollback() && failures.get_replay_result(command.sequence) == Some(false) {
+                self.commands.failed_setpoint = Some(command.sequence);
+            }
+        }
+        if failures.is_replay_due(frame) && context.wait_in_frame(frame, FRAME_NS / 2) {
+            failures.advance_replay(frame, &*context.endpoint.law);
+        }
     }
 }
 
@@ -396,6 +425,7 @@ impl Machine for Channel {
         if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && !is_waiting && has_enough(&self.timer)) {
             self.cast_votes(parent, context);
         }
+        self.replay_failed_run(context);
         self.commands.bind_discrete_command(context);
         self.parents.request_status(frame, context);
         self.parents.fetch_state(frame, context);
@@ -412,6 +442,7 @@ impl Machine for Channel {
             recent_votes: self.recent_votes.get_mask(frame),
             law_failed: self.law_failed,
             failed_epoch,
+            failing_sequence: self.late_failures.find_failing_sequence(),
         }
     }
 }

@@ -17,7 +17,7 @@ const CRASH_RETRY_INTERVAL_FRAMES: u64 = 150;
 const OVERRUN_RETRY_INTERVAL_FRAMES: u64 = 16;
 /// An overrun of this length is retried like a crash. The supervisor may end the next one, and channels that retried it
 /// together would have no frames left for a command.
-const MIN_OUTAGE_NS: i64 = OVERRUN_RETRY_INTERVAL_FRAMES as i64 / 2 * FRAME_NS;
+pub const MIN_OUTAGE_NS: i64 = OVERRUN_RETRY_INTERVAL_FRAMES as i64 / 2 * FRAME_NS;
 
 /// Counts the failures of a channel's resets, in memory that outlives its process. A write takes effect before it returns.
 pub trait FailureCounter {

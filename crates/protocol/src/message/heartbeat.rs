@@ -41,7 +41,8 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RoleReport {
     /// `law_failed` is about its latest computation. `failed_epoch` is the surface's epoch, if the law has failed on its reset.
-    Channel { recent_votes: u64, law_failed: bool, failed_epoch: Option<Epoch> },
+    /// `failing_sequence` is the last command that changed the setpoints, if the law fails with those soon after each reset.
+    Channel { recent_votes: u64, law_failed: bool, failed_epoch: Option<Epoch>, failing_sequence: Option<Sequence> },
     /// Bit N of `excluded_channels` stands for `channel:N`. The rest is about its log, with a head for each of
     /// `Process::ACTUATORS`.
     Controller { excluded_channels: u8, head_sequences: [Sequence; 4], lacks_parents: bool },

@@ -1,6 +1,6 @@
 //! What the gateway knows about an aircraft from its processes' own heartbeats.
 
-use gerrow_record::{Epoch, FRAME_NS, Frame, Process, Role, Topology};
+use gerrow_record::{Epoch, FRAME_NS, Frame, Process, Role, Sequence, Topology};
 
 use super::{AircraftMode, AircraftStatus, GapCause, Health, ProcessStatus, Uplink};
 use crate::MILLISECOND_NS;
@@ -201,6 +201,16 @@ impl Monitor {
         let first_epochs = lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.first_epoch);
         let lane_count = first_epochs.filter(|&first_epoch| first_epoch <= epoch).count();
         (lane_count >= self.topology.get_lane_majority()).then_some(epoch)
+    }
+
+    /// Returns the last command that changed the setpoints, if the law fails with those soon after each reset in two channels.
+    pub fn find_failing_sequence(&self, now_ns: i64) -> Option<Sequence> {
+        let mut sequences = Process::CHANNELS.map(|channel| match self.get_report(channel, now_ns) {
+            Some(&RoleReport::Channel { failing_sequence, .. }) => failing_sequence,
+            _ => None,
+        });
+        sequences.sort_unstable();
+        sequences[1]
     }
 
     /// Returns the boot of a synchronized process, unless there is a sign of another.

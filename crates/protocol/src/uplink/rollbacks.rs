@@ -1,11 +1,12 @@
-//! Returns a setpoint to its previous value when the law, which took it at first, later fails with it in every frame.
+//! Returns a setpoint to its previous value when the law, which took it at first, later fails with it in every frame, or soon
+//! after each reset.
 //!
 //! The gateway only guesses which setpoint it is, the latest first. The channels decide: they bind a rollback only in a
 //! reset on which the law has failed without it, and refuse one with which it fails too.
 
 use gerrow_law::Setpoints;
 use gerrow_law::surface::Summary;
-use gerrow_record::{CommandAction, CommandSpec, Process};
+use gerrow_record::{CommandAction, CommandSpec, Process, RejectionCause};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, Uplink};
@@ -19,6 +20,8 @@ const ROLLBACK_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
 const MAX_BACKOFF_ROUND: u32 = 4;
 /// Covers the longest ground round trip.
 const ROLLBACK_TTL_MS: u32 = 3000;
+/// Also covers the channels' replay, the rest of the law's run, and the signature for the epoch after it.
+const LATE_FAILURE_TTL_MS: u32 = 9000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Rollbacks {
@@ -66,15 +69,35 @@ impl Uplink {
         }
     }
 
+    /// Gives up a rollback with [`LATE_FAILURE_TTL_MS`] that `summary` lacks. The law has recovered, and later commands wait for it.
+    fn expire_late_rollback(&mut self, summary: &Summary, now_ns: i64) {
+        for open in &mut self.queue {
+            let origin = open.record.get_origin().map(|origin| (&origin.issuer, origin.ttl_ms));
+            if origin == Some((&Issuer::Rollback, LATE_FAILURE_TTL_MS))
+                && open.record.get_sequence().is_none_or(|sequence| sequence > summary.history.get_last_sequence())
+            {
+                open.reject_command(RejectionCause::Expired, now_ns);
+            }
+        }
+    }
+
     /// An operator's open setpoint goes first, since it may be the correction.
     pub(super) fn roll_back_setpoint(&mut self, now_ns: i64) {
         let Some(report) = self.monitor.select_lane_report(now_ns) else { return };
         let Some(summary) = report.summary else { return };
-        if !report.safe_state {
-            self.rollbacks = Rollbacks::default();
+        let failing_sequence = self.monitor.find_failing_sequence(now_ns);
+        if !report.safe_state && failing_sequence.is_none() {
+            if std::mem::take(&mut self.rollbacks).failure.is_some() {
+                self.expire_late_rollback(&summary, now_ns);
+            }
             return;
         }
-        if self.monitor.find_failed_epoch(now_ns).is_none_or(|epoch| epoch <= summary.epoch) {
+        // A channel's report may be older than the latest execution.
+        let executed_sequence = self.setpoints.executed.iter().flatten().filter_map(CommandRecord::get_sequence).max();
+        let fails_late = failing_sequence >= executed_sequence.max(Some(summary.history.get_last_sequence()));
+        let fails_on_reset =
+            report.safe_state && self.monitor.find_failed_epoch(now_ns).is_some_and(|epoch| epoch > summary.epoch);
+        if !fails_late && !fails_on_reset {
             return;
         }
         self.rollbacks.failure.get_or_insert((now_ns, [false; 3]));
@@ -90,7 +113,7 @@ impl Uplink {
         let origin = Origin {
             received_at_ms,
             issued_at_ms: None,
-            ttl_ms: ROLLBACK_TTL_MS,
+            ttl_ms: if fails_late { LATE_FAILURE_TTL_MS } else { ROLLBACK_TTL_MS },
             issuer: Issuer::Rollback,
             position: None,
         };

@@ -158,14 +158,90 @@ fn altitude_on_which_the_initialization_fails_is_rolled_back_although_an_airspee
     assert_eq!((altitude_m, airspeed_m_s), (2000.0, 155.0));
 }
 
-/// An expected failure (journal/bug-261-law-fails-just-after-each-reset.md).
+fn delay_ground_link(aircraft: &mut Aircraft, round_trip_ms: i64) {
+    aircraft.rewrite_packets(move |packet| {
+        if [packet.sender, packet.receiver].contains(&Process::GATEWAY) {
+            packet.delay_ns += round_trip_ms * MILLISECOND_NS / 2;
+        }
+    });
+}
+
+/// Calls `check` for each topology, number of frames until the failure and ground round trip, once `headings_deg` have executed.
+fn check_late_failures(headings_deg: [f32; 2], check: impl Fn(&mut Aircraft, &str)) {
+    for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
+        for frame_count in [1, 2, 20, 140] {
+            for round_trip_ms in [0, 100, 600, 1200] {
+                let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw(frame_count)));
+                execute_setpoint(&mut aircraft, "previous", CommandAction::SetHeading, headings_deg[0]);
+                execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, headings_deg[1]);
+                execute_setpoint(&mut aircraft, "climb", CommandAction::SetAltitude, 3500.0);
+                delay_ground_link(&mut aircraft, round_trip_ms);
+                check(
+                    &mut aircraft,
+                    &format!("{topology:?}, frame_count {frame_count}, round_trip_ms {round_trip_ms}"),
+                );
+            }
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "the law still fails")]
 fn setpoint_on_which_the_law_fails_just_after_each_reset_is_rolled_back() {
-    let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(2)));
+    check_late_failures([120.0, 210.0], |aircraft, case| {
+        aircraft.run_frames(1400);
+        assert_eq!(aircraft.run_frames(200), 0, "the law still fails: {case}");
+        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_record().setpoints;
+        assert_eq!((heading_deg, altitude_m), (120.0, 3500.0), "{case}");
+        assert!(aircraft.history.journal.iter().all(|record| record.state.is_final()), "{case}");
+    });
+}
+
+#[test]
+fn correction_executes_although_each_epoch_ends_within_the_ground_round_trip() {
+    // The law fails with the previous heading too, so no rollback executes.
+    check_late_failures([215.0, 210.0], |aircraft, case| {
+        aircraft.run_frames(600);
+        aircraft.submit_command("correction", CommandAction::SetHeading, Some(100.0), 10_000);
+        aircraft.run_frames(600);
+        assert_eq!(aircraft.history.get_state("correction"), Some(CommandState::Executed), "{case}");
+        assert_eq!(aircraft.run_frames(200), 0, "{case}");
+        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_record().setpoints;
+        assert_eq!((heading_deg, altitude_m), (100.0, 3500.0), "{case}");
+    });
+}
+
+#[test]
+fn no_reset_is_withheld_for_setpoints_with_which_the_law_fails_too() {
+    let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(20)));
+    execute_setpoint(&mut aircraft, "previous", CommandAction::SetHeading, 215.0);
     execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
-    aircraft.run_frames(500);
-    assert_eq!(aircraft.run_frames(100), 0, "the law still fails");
+    delay_ground_link(&mut aircraft, 600);
+    for index in 0..20 {
+        let missed_count = aircraft.run_frames(52);
+        assert!(missed_count <= 14, "missed_count {missed_count} in interval {index}");
+        if index >= 10 {
+            aircraft.set_altitude(&format!("climb-{index}"), 3000.0 + index as f32);
+        }
+    }
+    assert_eq!(aircraft.history.journal[2].rejection_cause, Some(RejectionCause::LawFailed));
+}
+
+#[test]
+fn p2_setpoint_is_not_rolled_back_after_failures_that_the_samples_caused_soon_after_each_reset() {
+    let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(RestrictedLaw));
+    execute_setpoint(&mut aircraft, "harmless", CommandAction::SetHeading, 120.0);
+    for _ in 0..15 {
+        aircraft.drop_packets(|packet| {
+            Process::SENSORS[..2].contains(&packet.sender) && matches!(packet.message, Message::Sample(_))
+        });
+        aircraft.run_frames(10);
+        aircraft.clear_filters();
+        aircraft.run_frames(3);
+        assert_eq!(aircraft.run_frames(30), 0);
+    }
+    assert_eq!(aircraft.run_frames(300), 0);
+    assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+    assert_eq!(aircraft.history.journal[1].state, CommandState::Refused);
 }
 
 #[test]

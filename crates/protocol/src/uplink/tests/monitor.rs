@@ -94,7 +94,7 @@ fn status_names_the_faulty_processes_by_the_active_controller_s_report() {
     applied.sensor_flags.invalid = 0b010;
     gateway.update_lanes(|_, report| (report.active_controller, report.applied) = (1, Some(applied.clone())));
     gateway.get_heartbeat(Process::CHANNELS[0]).report =
-        RoleReport::Channel { recent_votes: 0, law_failed: true, failed_epoch: None };
+        RoleReport::Channel { recent_votes: 0, law_failed: true, failed_epoch: None, failing_sequence: None };
     gateway.get_heartbeat(Process::CONTROLLERS[0]).report =
         RoleReport::Controller { excluded_channels: 0b010, head_sequences: Default::default(), lacks_parents: false };
     gateway.get_heartbeat(Process::CONTROLLERS[1]).report =

@@ -1,0 +1,281 @@
+//! Lets a setpoint end the cycle of a law that computes each reset, and fails some frames later.
+//!
+//! A *run* is the law's calls from one reset to the next. A setpoint names an epoch, and each of these epochs may end before
+//! the gateway has signed for it. So the channels withhold the reset for a bounded time, and report it as failed:
+//!
+//! | The runs end with | The reset is withheld |
+//! |---|---|
+//! | an error, or a frame of CPU time | for an open setpoint with which the law computes the last failed run |
+//! | a crash, a hang or [`MIN_OUTAGE_NS`] of CPU time | after each of them, since a channel that is down binds no command at all |
+//!
+//! P2: a rollback always needs that replay, so the law fails without it and succeeds with it on the same samples.
+
+use std::rc::Rc;
+
+use gerrow_law::{Law, LawError, Samples, Setpoints};
+use gerrow_record::{Digest, FRAME_NS, Frame, Sequence};
+use serde::{Deserialize, Serialize};
+
+use super::reset_guard::MIN_OUTAGE_NS;
+use super::states::{Computed, StateCache};
+use crate::message::Command;
+
+/// A longer epoch outlasts two of the longest ground round trips, so an operator's setpoint executes in it.
+const MAX_RUN_FRAMES: u64 = 160;
+/// Fewer failures may be kills that coincided with the law's call.
+const MIN_FAILED_RUN_COUNT: u8 = 3;
+/// Covers a heartbeat and two of the longest ground round trips, in which the gateway signs for the current epoch.
+const SIGNING_TIMEOUT_FRAMES: u64 = 200;
+/// The samples may have caused the crashes, so the channels then try the reset again.
+const CRASH_RETRY_DELAY_FRAMES: u64 = 300;
+const MAX_REPLAY_STEPS_PER_FRAME: usize = 16;
+const MAX_REPLAY_CPU_TIME_PER_FRAME_NS: i64 = FRAME_NS / 4;
+
+/// Holds a [`LawRun`] in memory that outlives the channel's process. A write takes effect before it returns.
+pub trait RunStore {
+    fn read_run(&self) -> Option<LawRun>;
+
+    fn write_run(&self, run: &LawRun);
+
+    /// Returns the CPU time of this thread.
+    fn read_cpu_time_ns(&self) -> i64;
+}
+
+/// The latest run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LawRun {
+    /// The latest frame in which a reset was due; `None` once the run has lasted [`MAX_RUN_FRAMES`].
+    reset_frame: Option<Frame>,
+    /// Whether the law was called for a descendant of the reset, and no further reset has been due.
+    is_open: bool,
+    /// The arguments from the reset to the latest call. Empty if some are unknown, or if the previous run did not fail.
+    steps: Vec<(Setpoints, Samples)>,
+    /// How the latest call failed.
+    failure: Option<CallFailure>,
+    /// How many runs in a row have ended with a failure, and the setpoints of the last failure.
+    failed_run_count: u8,
+    failed_setpoints: Option<Setpoints>,
+    /// The reset is withheld before this frame.
+    retry_frame: Frame,
+}
+
+impl LawRun {
+    /// Bounds the encoding: a step has three setpoints and three samples of 16 fields.
+    pub const MAX_BYTES: usize = (MAX_RUN_FRAMES as usize + 2) * 216;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum CallFailure {
+    Error,
+    Outage,
+}
+
+/// The computation of a failed run with one changed setpoint. It is spread over several frames.
+#[derive(Clone)]
+struct Replay {
+    sequence: Sequence,
+    remaining_steps: std::vec::IntoIter<(Setpoints, Samples)>,
+    state: Option<Vec<u8>>,
+    /// `None` until it has ended.
+    has_succeeded: Option<bool>,
+    /// Whether the setpoint has been open since the reset was last withheld for it.
+    is_awaited: bool,
+    polled_frame: Option<Frame>,
+}
+
+#[derive(Clone, Default)]
+pub struct LateFailures {
+    /// `None` under virtual time, where no law crashes or takes CPU time.
+    store: Option<Rc<dyn RunStore>>,
+    run: LawRun,
+    /// The records of `run.steps`, as far as the law has returned them to this boot.
+    digests: Vec<Digest>,
+    /// The setpoints of the latest parent, and the last command that changed them.
+    parent_setpoints: Option<(Setpoints, Sequence)>,
+    /// The latest complete run that failed with `run.failed_setpoints`.
+    failed_run: Option<(CallFailure, Vec<(Setpoints, Samples)>)>,
+    replay: Option<Replay>,
+    withheld_frame: Option<Frame>,
+}
+
+impl LateFailures {
+    pub fn new(store: Rc<dyn RunStore>) -> Self {
+        Self { run: store.read_run().unwrap_or_default(), store: Some(store), ..Self::default() }
+    }
+
+    fn store_run(&self) {
+        self.store.iter().for_each(|store| store.write_run(&self.run));
+    }
+
+    /// Forgets all failures if no reset has been due within [`MAX_RUN_FRAMES`] of `frame`.
+    fn expire_run(&mut self, frame: Frame) {
+        if self.run.reset_frame.is_some_and(|reset_frame| frame.0.abs_diff(reset_frame.0) > MAX_RUN_FRAMES) {
+            *self = Self { store: self.store.take(), ..Self::default() };
+            self.store_run();
+        }
+    }
+
+    /// Returns the last command that changed the setpoints, if the runs keep failing with those.
+    pub fn find_failing_sequence(&self) -> Option<Sequence> {
+        let (setpoints, sequence) = self.parent_setpoints?;
+        (self.run.failed_run_count >= MIN_FAILED_RUN_COUNT && self.run.failed_setpoints == Some(setpoints))
+            .then_some(sequence)
+    }
+
+    /// Calls `compute_child`, which runs the law on `parent` and `samples` without a command.
+    pub fn call_law<T>(
+        &mut self,
+        (frame, samples): (Frame, &Samples),
+        (parent, states): (&Computed, &StateCache),
+        compute_child: impl FnOnce() -> Result<T, LawError>,
+    ) -> Result<T, LawError> {
+        self.expire_run(frame);
+        if self.run.reset_frame.is_none() {
+            return compute_child();
+        }
+        self.parent_setpoints = Some((parent.record.setpoints, parent.record.setpoint_history.get_last_sequence()));
+        if self.run.failed_run_count > 0 && self.append_ancestors(parent, states) {
+            self.run.steps.push((parent.record.setpoints, samples.clone()));
+        } else {
+            self.run.steps.clear();
+            self.digests.clear();
+        }
+        // The call counts as a crash until it returns.
+        (self.run.is_open, self.run.retry_frame, self.run.failure) = (true, Frame(0), Some(CallFailure::Outage));
+        self.store_run();
+        let (result, cpu_time_ns) = measure_cpu_time_ns(self.store.as_deref(), compute_child);
+        if cpu_time_ns < MIN_OUTAGE_NS {
+            let has_failed = cpu_time_ns >= FRAME_NS || matches!(result, Err(LawError::Failed(_)));
+            self.run.failure = has_failed.then_some(CallFailure::Error);
+            self.store_run();
+        }
+        result
+    }
+
+    /// Makes `run.steps` the records from the reset to `parent`. Returns false if one of them is unknown.
+    fn append_ancestors(&mut self, parent: &Computed, states: &StateCache) -> bool {
+        let (mut digest, mut ancestors) = (parent.digest, Vec::new());
+        let kept_count = loop {
+            if let Some(index) = self.digests.iter().rposition(|&known| known == digest) {
+                break index + 1;
+            }
+            let Some(ancestor) = states.get_computed(digest) else { return false };
+            ancestors.push(ancestor);
+            if ancestor.record.inputs.reset {
+                break 0;
+            }
+            digest = ancestor.record.parent;
+        };
+        self.digests.truncate(kept_count);
+        self.run.steps.truncate(kept_count);
+        for Computed { digest, record, .. } in ancestors.into_iter().rev() {
+            self.digests.push(*digest);
+            self.run.steps.push((record.setpoints, record.inputs.samples.clone()));
+        }
+        self.digests.len() as u64 <= MAX_RUN_FRAMES
+    }
+
+    /// Ends the run, since a reset on `parent_setpoints` is due in `frame`. Fails if that reset is withheld.
+    pub fn check_reset(&mut self, frame: Frame, parent_setpoints: (Setpoints, Sequence)) -> Result<(), LawError> {
+        self.expire_run(frame);
+        self.parent_setpoints = Some(parent_setpoints);
+        let run = &mut self.run;
+        run.reset_frame = Some(frame);
+        let has_ended = std::mem::take(&mut run.is_open);
+        if has_ended {
+            run.failed_run_count = run.failure.map_or(0, |_| run.failed_run_count.saturating_add(1));
+            let failed_setpoints = run.failure.map(|_| run.steps.last().map_or(parent_setpoints.0, |step| step.0));
+            if std::mem::replace(&mut run.failed_setpoints, failed_setpoints) != failed_setpoints {
+                (self.failed_run, self.replay) = (None, None);
+            }
+            if run.failure == Some(CallFailure::Outage) {
+                run.retry_frame = frame + CRASH_RETRY_DELAY_FRAMES;
+            }
+        }
+        if (has_ended || self.failed_run.is_none()) && !run.steps.is_empty() {
+            self.failed_run = run.failure.map(|failure| (failure, run.steps.clone()));
+        }
+        if let Some(replay) = self.replay.as_mut().filter(|replay| replay.has_succeeded == Some(true))
+            && std::mem::take(&mut replay.is_awaited)
+        {
+            run.retry_frame = run.retry_frame.max(frame + SIGNING_TIMEOUT_FRAMES);
+        }
+        self.store_run();
+        if frame >= self.run.retry_frame || self.find_failing_sequence().is_none() {
+            return Ok(());
+        }
+        self.withheld_frame = Some(frame);
+        Err(LawError::Failed(format!("it has failed soon after each of the last {} resets", self.run.failed_run_count)))
+    }
+
+    /// P2: a withheld reset is no evidence for the rollback `sequence`; only its replay is.
+    pub fn permits_rollback(&self, frame: Frame, sequence: Sequence) -> bool {
+        self.withheld_frame != Some(frame) || self.get_replay_result(sequence) == Some(true)
+    }
+
+    /// Returns whether the law computes the failed run with the setpoint `sequence`, once that is known.
+    pub fn get_replay_result(&self, sequence: Sequence) -> Option<bool> {
+        self.replay.as_ref().filter(|replay| replay.sequence == sequence)?.has_succeeded
+    }
+
+    /// Takes the setpoint that is next to execute, in whichever epoch it was signed.
+    pub fn observe_setpoint(&mut self, frame: Frame, command: &Command) {
+        let is_withheld = self.withheld_frame == Some(frame);
+        if is_withheld && self.run.failure == Some(CallFailure::Outage) {
+            self.run.retry_frame = self.run.retry_frame.max(frame + SIGNING_TIMEOUT_FRAMES);
+        }
+        if let Some(replay) = self.replay.as_mut().filter(|replay| replay.sequence == command.sequence) {
+            replay.is_awaited = true;
+            return;
+        }
+        // The replay of an outage may end this process, and an operator's setpoint needs no proof.
+        let failed_run = self.failed_run.as_ref().filter(|run| run.0 == CallFailure::Error || command.is_rollback());
+        self.replay = failed_run.cloned().map(|(_, mut steps)| {
+            steps.iter_mut().for_each(|(setpoints, _)| command.spec.apply_to(setpoints));
+            Replay {
+                sequence: command.sequence,
+                remaining_steps: steps.into_iter(),
+                state: None,
+                has_succeeded: None,
+                is_awaited: true,
+                polled_frame: None,
+            }
+        });
+    }
+
+    /// A run that ended with an outage is replayed only while the reset is withheld, so that it ends no flight.
+    pub fn is_replay_due(&self, frame: Frame) -> bool {
+        self.replay.as_ref().is_some_and(|replay| replay.has_succeeded.is_none() && replay.polled_frame != Some(frame))
+            && (self.withheld_frame == Some(frame) || matches!(self.failed_run, Some((CallFailure::Error, _))))
+    }
+
+    /// Computes the steps of the replay that fit in `frame`.
+    pub fn advance_replay(&mut self, frame: Frame, law: &dyn Law) {
+        let Some(replay) = &mut self.replay else { return };
+        replay.polled_frame = Some(frame);
+        let mut total_cpu_time_ns = 0;
+        for (setpoints, samples) in replay.remaining_steps.by_ref().take(MAX_REPLAY_STEPS_PER_FRAME) {
+            let (result, cpu_time_ns) = measure_cpu_time_ns(self.store.as_deref(), || {
+                let state = match replay.state.take() {
+                    Some(state) => state,
+                    None => law.initialize_state(&law.get_description().safe_output, &setpoints)?,
+                };
+                law.compute_step(&state, &samples, &setpoints, replay.state.insert(Vec::new()))
+            });
+            total_cpu_time_ns += cpu_time_ns;
+            if result.is_err() || cpu_time_ns >= FRAME_NS / 2 {
+                replay.has_succeeded = Some(false);
+                return;
+            } else if total_cpu_time_ns >= MAX_REPLAY_CPU_TIME_PER_FRAME_NS {
+                break;
+            }
+        }
+        replay.has_succeeded = replay.remaining_steps.as_slice().is_empty().then_some(true);
+    }
+}
+
+fn measure_cpu_time_ns<T>(store: Option<&dyn RunStore>, call: impl FnOnce() -> T) -> (T, i64) {
+    let read_cpu_time_ns = || store.map_or(0, RunStore::read_cpu_time_ns);
+    let start_ns = read_cpu_time_ns();
+    (call(), read_cpu_time_ns() - start_ns)
+}
