@@ -1,21 +1,30 @@
-# Bug 261: a law that fails just after each reset gets no rollback
+# Bug 261: a law that failed just after each reset got no rollback
 
-**Found by** a model that read the fix for [bug 91](bug-091-law-fails-in-later-frame.md). This bug stays **open**. `setpoint_on_which_the_law_fails_just_after_each_reset_is_rolled_back` shows it, and is expected to fail.
+**Found by** a model that read the fix for [bug 91](bug-091-law-fails-in-later-frame.md).
 
-**How it shows.** A law computes the reset, and fails a few frames later with the same setpoint. The aircraft alternates between those frames and the safe state.
+**How it showed.** A law computed the reset, and failed a few frames later with the same setpoint. The aircraft alternated between those frames and the safe state (`law_fails_after_each_reset`).
 
-**Cause.** The gateway submits a rollback, and a reset carries a setpoint, only after a reset has failed. A setpoint names an epoch, and each epoch ends 5 frames after the law's failure. An operator's correction
-therefore executes only if the ground round trip fits in one, and by reading not at all if the law crashes. Under virtual time, with one lane and with three:
+**Cause.** The gateway submitted a rollback, and a reset carried a setpoint, only after a reset had failed. A setpoint names an epoch, and each epoch ended 5 frames after the law's failure. An operator's correction
+therefore executed only if the ground round trip fitted in one: it was refused at 600 ms with a failure after 1 to 20 frames.
 
-| Frames until the law fails | Round trip of 0 or 40 ms | 100 ms | 600 ms |
-|---|---|---|---|
-| 1 | executed | `refused` | `refused` |
-| 2, 5 or 20 | executed | executed | `refused` |
+**Fix.** For 160 frames after a reset, a channel notes whether the law's last call failed. After one such failure it also keeps the samples, in memory that outlives its process. It reports the third failure in a row,
+and the gateway then submits rollbacks as for a failed reset. The channel replays the failed frames with the next open setpoint. If they succeed, it withholds the reset for 4 s and reports it as failed, so that
+the gateway can sign the setpoint for an epoch that lasts. After crashes or hangs it withholds the reset for 6 s in any case, since a channel that is down can't bind a fuel cut either.
 
-A fuel cut executed within a round trip and a frame in all 32 cases.
+Two invariants hold. A channel votes for a rollback only with samples on which the law fails without it and succeeds with it, as for [bug 284](bug-284-harmless-setpoint-rolled-back.md). And unless the law
+ends its process, no frame is withheld for a setpoint that doesn't help.
 
-**Why it was not fixed.** The channels could report such a reset as failed. But every reset would then pass [the rollback's proof](bug-284-harmless-setpoint-rolled-back.md), whatever had caused the failure, and bug 284 would
-be back. A sound proof must replay all frames from the reset to the failure with and without the rollback, so the channels would have to keep those samples across a crash. That was not built.
+| Rejected by reasoning | Why |
+|---|---|
+| Report such a reset as failed, without a replay | Every rollback would pass the proof, and bug 284 would be back. |
+| Withhold the reset for any setpoint of an ended epoch | A client that keeps sending setpoints would hold the safe state for good. |
+| Compute each reset several frames ahead, on its own samples | That doesn't fit in a frame for a law of 2 ms, misses failures that need changing samples, and stops all outputs if no setpoint helps. |
 
-The channels could also withhold the reset while a setpoint for an ended epoch keeps arriving, until the gateway has signed it for the current one. That takes two round trips without any output, for each setpoint,
-from an aircraft that otherwise flies up to 20 of 26 frames in the cases above. A client that keeps sending setpoints would hold the safe state for good, so it was rejected without a prototype.
+**Tests.** `setpoint_on_which_the_law_fails_just_after_each_reset_is_rolled_back` and `correction_executes_although_each_epoch_ends_within_the_ground_round_trip`, each for failures after 1 to 140 frames and round trips
+up to 1.2 s. `no_reset_is_withheld_for_setpoints_with_which_the_law_fails_too` and `p2_setpoint_is_not_rolled_back_after_failures_that_the_samples_caused_soon_after_each_reset` cover the invariants.
+`check_failure_after_each_reset` and `check_crash_on_samples` in `tests/failing_law.rs` do so on real processes. In the script, the rollback took 2.9 to 4.1 s for a panic, an abort and an overrun.
+
+**Cost.** Wire version 6, and 34 KiB of shared memory for each channel. An ordinary frame copies its samples once more. Each of the 160 frames after a reset has two writes to shared memory and two readings of the
+CPU time. A law that has crashed after three resets, and then recovers by itself, flies up to 6 s later.
+
+**Limits.** A law that flies for over 3 s after each reset gets no rollback; an operator's setpoint fits in such an epoch. A call that sleeps through its frame is no failure here, since a loaded machine looks the same.
