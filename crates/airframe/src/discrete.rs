@@ -290,12 +290,11 @@ impl DiscreteMemory {
             .extend(owner.map(|(&actuator, _)| Execution { result: ExecutionResult::Unknown(actuator), ..last }));
     }
 
-    /// Removes the unconfirmed execution, whose effect the physics may have counted, and returns its sequence number.
-    pub fn remove_effect(&mut self) -> Option<Sequence> {
-        let effects_before = self.effects_before.take()?;
-        self.effects = Discretes { effect_count: self.effects.effect_count, ..effects_before };
-        self.revision += 1;
-        Some(self.executions.pop_back()?.sequence)
+    /// Removes the unconfirmed execution, whose effect the physics may have counted.
+    pub fn remove_effect(&mut self) {
+        let effect_count = self.effects.effect_count;
+        self.withdraw_effect();
+        self.effects.effect_count = effect_count;
     }
 
     /// Moves the unconfirmed execution to `frame`, in which its effect starts.

@@ -130,8 +130,6 @@ pub(crate) struct RealTimeAirframe {
     unsent_step: Option<u64>,
     /// Until then, requests have this step. The physics has passed it, and so only replies.
     probe_step: Option<u64>,
-    /// Whether the server that answered that request has run since before the effect, so that its failure is proof.
-    has_physics_survived: bool,
     /// As in [`Checkpoint`]. Requests have this step and a past deadline, so that the physics only replies.
     stale_step: Option<u64>,
     adopted_effects: AdoptedEffects,
@@ -220,7 +218,6 @@ impl RealTimeAirframe {
             effect_deadline_ns: INHERITED_DEADLINE_NS,
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
-            has_physics_survived: false,
             stale_step,
             adopted_effects: checkpoint.adopted_effects,
             first_release: None,
@@ -480,7 +477,7 @@ impl RealTimeAirframe {
         let Some(physics) = self.external.as_mut().filter(|_| reply.session == self.session) else { return };
         physics.read_clock(reply, time.host_ns);
         if let Some(probe_step) = self.probe_step.take() {
-            return self.resolve_unsent_effect(probe_step, reply.step, actions);
+            return self.resolve_unsent_effect(probe_step, reply, actions);
         }
         if reply.step > self.step && !self.may_trail_physics {
             // P2: this host's memory was stale, as in a restored snapshot of the machine.
@@ -505,11 +502,9 @@ impl RealTimeAirframe {
             match self.effect {
                 Some(EffectState::Requested { first_step }) if reply.step >= first_step => {
                     let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
-                    let is_proven = match self.effect_deadline_ns {
-                        // P2: the physics also fails an earlier boot's effect that did occur, if this checkpoint is stale.
-                        INHERITED_DEADLINE_NS => self.has_physics_survived,
-                        _ => physics.is_failure_proven(reply, first_step),
-                    };
+                    // P2: an earlier boot's effect that did occur also fails, if this checkpoint is stale or the model is new.
+                    let is_proven = self.effect_deadline_ns != INHERITED_DEADLINE_NS
+                        && physics.is_failure_proven(reply, first_step);
                     let is_unknown = has_failed && !is_proven;
                     self.effect =
                         Some(if is_unknown { EffectState::Unknown } else { EffectState::Answered { has_failed } });
@@ -530,16 +525,26 @@ impl RealTimeAirframe {
     }
 
     /// P3: an effect that the physics did not get before the restart is past its deadline, and must not be sent now.
-    fn resolve_unsent_effect(&mut self, probe_step: u64, physics_step: u64, actions: &mut Vec<AirframeAction>) {
+    /// P2: only this reply can deny it, since a new model may send the next.
+    fn resolve_unsent_effect(&mut self, probe_step: u64, reply: &PhysicsReply, actions: &mut Vec<AirframeAction>) {
         let Some(unsent_step) = self.unsent_step.take() else { return };
         let memory = &mut self.devices.memory;
-        if physics_step < unsent_step {
-            memory.withdraw_effect();
-        }
-        self.has_physics_survived = physics_step > probe_step;
-        if !self.has_physics_survived {
+        let effect_count = memory.effects.effect_count;
+        let failure =
+            memory.get_unconfirmed_sequence().map(|sequence| AirframeAction::Record(Event::EffectFailed { sequence }));
+        // A boot that has sent the effect has its number in every later request. The next boot may have dropped it.
+        let was_withdrawn = reply.step + 1 < unsent_step + UNSAVED_STEP_COUNT
+            && reply.applied_effects.is_some_and(|applied| applied.effect_count < effect_count);
+        if reply.step <= probe_step {
             // The physics may have restarted too, and forgotten the request.
+            memory.withdraw_effect();
             memory.forget_boots();
+        } else if reply.step < unsent_step || was_withdrawn {
+            memory.withdraw_effect();
+            actions.extend(failure);
+        } else if reply.step == unsent_step && reply.failed_effect == Some(effect_count) {
+            memory.remove_effect();
+            actions.extend(failure);
         }
         memory.revision += 1;
         // A later start would take the next steps for the effect's.
@@ -626,11 +631,7 @@ impl RealTimeAirframe {
     fn confirm_effect(&mut self, actions: &mut Vec<AirframeAction>) {
         let Some(state) = self.effect.take_if(|state| !matches!(state, EffectState::Requested { .. })) else { return };
         let has_failed = matches!(state, EffectState::Answered { has_failed: true });
-        if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
-            // The earlier boot may have taken it back, after its last checkpoint that reached a replica.
-            let failure = self.devices.memory.remove_effect().map(|sequence| Event::EffectFailed { sequence });
-            actions.extend(failure.map(AirframeAction::Record));
-        } else if matches!(state, EffectState::Unknown) {
+        if matches!(state, EffectState::Unknown) {
             // Without this event, the record has the start as an execution. An earlier boot may have confirmed its effect.
             if self.effect_deadline_ns != INHERITED_DEADLINE_NS {
                 let sequence = self.devices.memory.get_unconfirmed_sequence();

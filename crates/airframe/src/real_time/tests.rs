@@ -208,6 +208,37 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
 }
 
 #[test]
+fn p2_only_the_reply_to_the_probe_can_deny_an_effect_of_an_earlier_boot() {
+    use ExecutionStatus::{NotExecuted, Unknown};
+    let released = Discretes { effect_count: 1, release_count: 1, is_fuel_cut: false };
+    for (step, failed_effect, applied_effects, expected) in [
+        (FIRST_STEP + 1, None, None, Unknown),
+        (FIRST_STEP + 1, None, Some(released), Unknown),
+        (FIRST_STEP + 1, Some(1), None, NotExecuted),
+        (FIRST_STEP + 2, Some(1), Some(Discretes { release_count: 0, ..released }), Unknown),
+        (FIRST_STEP + 2, None, Some(Discretes::default()), NotExecuted),
+        (FIRST_STEP + UNSAVED_STEP_COUNT, None, Some(Discretes::default()), Unknown),
+    ] {
+        let (mut airframe, mut actions) = (resume_airframe(release_cargo(true).2), Vec::new());
+        for (step, failed_effect, applied_effects) in
+            [(Some(step), failed_effect, applied_effects), (None, Some(1), None)]
+        {
+            let step = step.unwrap_or(airframe.step);
+            let reply = json!({
+                "version": 1, "session": 0, "step": step, "quantities": Quantities::default(),
+                "failed_effect": failed_effect, "applied_effects": applied_effects,
+            });
+            airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
+            airframe.handle_barrier_passed(<_>::default(), &mut actions);
+            airframe.poll_timers(<_>::default(), &mut actions);
+        }
+        let has_failure =
+            actions.iter().any(|action| matches!(action, AirframeAction::Record(Event::EffectFailed { .. })));
+        assert_eq!((get_status(&mut airframe), has_failure), (expected, expected == NotExecuted));
+    }
+}
+
+#[test]
 fn p2_host_s_own_memory_denies_nothing_once_the_physics_is_ahead_of_it() {
     use ExecutionStatus::{NotExecuted, Unknown};
     let checkpoint = find_stored(&release_cargo(false).1, Replication::Barrier);

@@ -7,7 +7,7 @@ mod world;
 use gerrow_law::driver::ExecutionStatus::{self, Executed, Failed, InProgress, NotExecuted, Unknown};
 use gerrow_law::driver::UNKNOWN_EXECUTED_FRAME;
 use gerrow_record::CommandAction::{self, CutFuelValve, ReleaseCargo, RestartEngine};
-use gerrow_record::Frame;
+use gerrow_record::{Frame, Process, Sequence};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -476,6 +476,66 @@ fn p2_applied_effect_is_unknown_if_restarted_physics_fails_it() {
     }
 }
 
+/// Returns a flight whose physics has just applied a release, which the replicas hold only as prepared.
+fn apply_unreplicated_release(has_applied_effects: bool) -> Flight {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    (flight.has_setpoints, flight.world.has_applied_effects) = (false, has_applied_effects);
+    flight.execute_command(ReleaseCargo);
+    flight.submit_command(ReleaseCargo);
+    flight.advance_until(|flight| flight.world.physics.release_count == 2);
+    flight.lose_actuation();
+    flight.world.physics_replies.clear();
+    cut_links(&mut flight.world, 1..=6);
+    flight
+}
+
+/// Restarts the airframe's host on an empty disk. Returns when the physics has replied, before the airframe reads that.
+fn restart_until_probe(flight: &mut Flight) {
+    flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
+    flight.advance_time(200);
+    flight.world.cuts.clear();
+    flight.world.start_hosts();
+    flight.advance_until(|flight| !flight.world.physics_replies.is_empty());
+}
+
+#[test]
+fn p2_applied_effect_is_not_denied_if_the_physics_restarts_after_the_probe() {
+    for has_applied_effects in [true, false] {
+        let mut flight = apply_unreplicated_release(has_applied_effects);
+        restart_until_probe(&mut flight);
+        flight.world.physics.restart_server();
+        flight.advance_until(Flight::is_idle);
+        assert_eq!(flight.outcomes[1].1, Unknown);
+    }
+}
+
+#[test]
+fn p2_applied_effect_is_not_denied_if_the_earlier_boot_has_stepped_restarted_physics() {
+    for has_applied_effects in [true, false] {
+        let mut flight = apply_unreplicated_release(has_applied_effects);
+        flight.world.physics.restart_server();
+        interrupt_physics(&mut flight, 150);
+        restart_until_probe(&mut flight);
+        flight.advance_time(500);
+        let devices = &flight.world.hosts[&AIRFRAME_HOST].shared.as_ref().unwrap().devices;
+        assert_eq!(devices.get_status(Process::CARGO, Sequence(2), [1; 8]), Unknown);
+    }
+}
+
+#[test]
+fn p2_applied_effect_is_not_denied_if_a_boot_without_a_quorum_has_probed_restarted_physics() {
+    for has_applied_effects in [true, false] {
+        let mut flight = apply_unreplicated_release(has_applied_effects);
+        flight.world.physics.restart_server();
+        restart_until_probe(&mut flight);
+        cut_links(&mut flight.world, 1..=6);
+        flight.advance_time(500);
+        restart_until_probe(&mut flight);
+        flight.advance_until(Flight::is_idle);
+        assert_eq!(flight.outcomes[1].1, Unknown);
+    }
+}
+
 fn interrupt_physics(flight: &mut Flight, outage_ms: i64) {
     flight.world.physics_loss = 1.0;
     flight.advance_time(outage_ms);
@@ -738,8 +798,18 @@ fn p3_effect_that_waits_at_its_barrier_never_reaches_the_built_in_model_after_a_
 
 #[test]
 fn p2_effect_that_was_taken_back_is_denied_although_the_replicas_have_only_seen_it_prepared() {
+    check_withdrawn_effect(true, NotExecuted);
+}
+
+/// Its replies equal those of physics that has applied the effect, and restarts after the probe.
+#[test]
+fn p2_effect_that_was_taken_back_is_unknown_if_the_physics_omits_applied_effects() {
+    check_withdrawn_effect(false, Unknown);
+}
+
+fn check_withdrawn_effect(has_applied_effects: bool, expected: ExecutionStatus) {
     let mut flight = start_flight(0, SEPARATE_HOST);
-    flight.has_setpoints = false;
+    (flight.has_setpoints, flight.world.has_applied_effects) = (false, has_applied_effects);
     flight.execute_command(ReleaseCargo);
     flight.world.cuts.extend((1..=6).map(|host| (host, AIRFRAME_HOST)));
     flight.submit_command(ReleaseCargo);
@@ -750,7 +820,7 @@ fn p2_effect_that_was_taken_back_is_denied_although_the_replicas_have_only_seen_
     flight.world.cuts.clear();
     flight.world.start_hosts();
     flight.advance_time(1000);
-    assert_eq!((flight.outcomes[1].1, get_levels(&flight).1), (NotExecuted, 1));
+    assert_eq!((flight.outcomes[1].1, get_levels(&flight).1), (expected, 1));
 }
 
 #[test]
