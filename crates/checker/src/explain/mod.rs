@@ -61,8 +61,11 @@ fn format_command(record: &Record, aircraft: u32, id: &CommandId, frames: &[Fram
         Frame::from_time_ns(first_ns) - LOOKAHEAD_FRAMES,
         Frame::from_time_ns(last_ns) + LOOKAHEAD_FRAMES,
     );
-    let mut outcomes = Vec::new();
-    for outcome in events.iter().filter_map(|event| describe_outcome(&event.timed.event, event.timed.process)) {
+    let (mut outcomes, failed_frames) =
+        (Vec::new(), list_failed_effect_frames(record.read_frames(aircraft, &frames), id));
+    for outcome in
+        events.iter().filter_map(|event| describe_outcome(&event.timed.event, event.timed.process, &failed_frames))
+    {
         outcomes.extend((!outcomes.contains(&outcome)).then_some(outcome));
     }
     outcomes.extend(outcomes.is_empty().then(|| "no outcome is recorded".to_owned()));
@@ -160,8 +163,29 @@ fn format_lines(record: &Record, mut lines: Vec<String>, coverage: &Coverage) ->
     lines.iter().map(|line| escape_controls(line)).collect::<Vec<_>>().join("\n")
 }
 
-fn describe_outcome(event: &Event, process: Process) -> Option<String> {
+/// Returns the start frame of each effect of the command `id` for which the physics has reported a failure.
+fn list_failed_effect_frames(events: impl Iterator<Item = RecordedEvent>, id: &CommandId) -> Vec<Frame> {
+    let (mut last_started, mut failed_frames) = (None, Vec::new());
+    for event in events {
+        match event.timed.event {
+            Event::Effect { id: effect_id, sequence, frame, .. } => {
+                last_started = (effect_id == *id).then_some((sequence, frame))
+            }
+            Event::EffectFailed { sequence } => {
+                failed_frames.extend(last_started.take_if(|(started, _)| *started == sequence).map(|(_, frame)| frame));
+            }
+            _ => {}
+        }
+    }
+    failed_frames
+}
+
+fn describe_outcome(event: &Event, process: Process, failed_frames: &[Frame]) -> Option<String> {
     Some(match event {
+        Event::Executed { frame, bound_frame, .. } if failed_frames.contains(frame) => format!(
+            "bound to frame {bound_frame} and started by {} in frame {frame}, but the physics reported a failure",
+            process.get_name()
+        ),
         Event::Executed { frame, bound_frame, .. } => {
             format!("bound to frame {bound_frame} and executed by {} in frame {frame}", process.get_name())
         }

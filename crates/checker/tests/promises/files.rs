@@ -261,6 +261,22 @@ fn explain_tells_a_commands_story_with_the_faults_that_it_met() {
 }
 
 #[test]
+fn explain_reports_no_execution_for_an_effect_that_the_physics_has_failed() {
+    // The failure can follow the command's last event.
+    for (failed_sequence, failure_frame, expected) in [
+        (1500, 1500, "started by actuator:cargo in frame 1500, but the physics reported a failure"),
+        (1500, 1900, "started by actuator:cargo in frame 1500, but the physics reported a failure"),
+        (1499, 1500, "executed by actuator:cargo in frame 1500"),
+    ] {
+        let (mut flight, sequence) = (Flight::new(), gerrow_record::Sequence(failed_sequence));
+        flight.add_event(Process::AIRFRAME, failure_frame, 406, Event::EffectFailed { sequence });
+        let directories = write_flight(&flight, 1);
+        let text = explain_command(&Record::open_directories(&directories).unwrap(), &create_id("drop")).unwrap();
+        assert!(text.contains(&format!(": bound to frame 1500 and {expected}; acknowledged")), "{text}");
+    }
+}
+
+#[test]
 fn explain_shows_the_stalls_that_overlap_a_frame_whenever_they_were_recorded() {
     // The only event of frame 1200 is `missed`, at the start of frame 1201.
     let cases =

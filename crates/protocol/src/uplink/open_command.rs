@@ -279,7 +279,7 @@ impl OpenCommand {
             Outcome::Indeterminate => {
                 self.reject_command(RejectionCause::ActuatorRestarted, now_ns);
                 self.remaining_inquiries.get_or_insert(INDETERMINATE_INQUIRIES);
-                let reason = "its actuator restarted and has no record of the outcome";
+                let reason = "its device has no record of the outcome, after a restart of the actuator, the device or the physics";
                 self.set_state(CommandState::Unknown, Some(reason.to_owned()));
             }
         }
