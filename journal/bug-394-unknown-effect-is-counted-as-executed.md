@@ -8,4 +8,4 @@
 
 **Fix.** The airframe records the failure of its own boot's effect again, with or without proof. [Bug 396](bug-396-record-lacks-unknown-outcome.md) is the rest.
 
-**Tests.** `p2_failure_of_a_repeated_request…` requires the event. Script: `record_reports_unapplied_effect_as_executed`.
+**Tests.** `p2_failure_of_a_repeated_request…` requires the event, and fails without the fix. Script: `record_reports_unapplied_effect_as_executed`.

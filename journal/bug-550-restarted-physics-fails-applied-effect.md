@@ -15,7 +15,7 @@ that it did not execute.
 | The failure has `applied_effects`. | A model that started after the effect has taken no levels, and omits the key. |
 | A reply had a step above 0 and below the effect's, and a `clock_s` past every `effect_deadline_s` that was sent. | The old model outlived the deadline without the effect. A query precedes each late request, to get such a reply. |
 
-[Bug 395](bug-395-physics-restart-after-probe-loses-effect.md) is the open case of an earlier boot's effect. These assume that no request is duplicated or reordered across a restart of the server. On loopback, a socket's queue ends with it.
+[Bug 395](bug-395-physics-restart-after-probe-loses-effect.md) is the case of an earlier boot's effect. These assume that no request is duplicated or reordered across a restart of the server. On loopback, a socket's queue ends with it.
 
 | Rejected, by reasoning | Why |
 |---|---|

@@ -433,6 +433,14 @@ impl DiscreteMemory {
         }
     }
 
+    /// Returns the actuators that have a boot which `earlier` doesn't list.
+    pub fn find_actuators_with_new_boots(&self, earlier: &Self) -> ProcessSet {
+        let has_new_boot = |&(&actuator, device): &(&Process, &DeviceMemory)| {
+            device.boots.iter().any(|&(boot, _)| !earlier.has_boot(actuator, boot))
+        };
+        self.devices.iter().filter(has_new_boot).map(|(&actuator, _)| actuator).collect()
+    }
+
     /// Called when this copy may be from a backup, so that each mark is only a lower bound.
     pub fn distrust_marks(&mut self) {
         self.devices.values_mut().for_each(|device| device.is_mark_unproven = true);

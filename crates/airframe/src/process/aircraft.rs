@@ -19,7 +19,7 @@ use crate::local_replica::LocalReplica;
 use crate::network::{Item, LaneMessage, LaneNews};
 use crate::real_time::{AirframeAction, DeviceTime};
 use crate::recovery::LocalCopies;
-use crate::replication::{AirframeSetup, Quorums, Replica, ReplicaRequest, ReplicatedAirframe};
+use crate::replication::{AirframeSetup, Quorums, Replica, ReplicaReply, ReplicaRequest, ReplicatedAirframe};
 use crate::signals::Quantities;
 
 /// The parts of a report whose change wakes the lanes' hosts: the epoch, the tokens and what is durable.
@@ -194,7 +194,12 @@ impl ServedAircraft {
                 let handshake_ns =
                     io.connections.get(&self.airframe_host).and_then(|connection| connection.handshake_ns);
                 let copy = replica.create_final_copy(stopped_actuators).filter(|_| handshake_ns < self.replicated_ns);
-                return copy.into_iter().for_each(|copy| self.queue_write(copy, true, io));
+                if let Some(copy) = copy {
+                    let reply = Item::ReplicaReply(ReplicaReply::from_final_copy(copy.clone()));
+                    io.queue_item(&[self.airframe_host], self.number, &reply);
+                    self.queue_write(copy, true, io);
+                }
+                return;
             }
         }
         self.call_airframe(false, io, |airframe, time, actions| airframe.store_final(stopped_actuators, time, actions));

@@ -459,6 +459,11 @@ impl RealTimeAirframe {
         last.restore_ended_boots(witness, &mut self.devices.memory);
     }
 
+    /// P2: returns the `stopped_actuators` of `witness`, a copy from this boot, that have no listed boot which it lacks.
+    pub fn find_stopped_actuators(&self, witness: &Checkpoint) -> ProcessSet {
+        witness.stopped_actuators & !self.devices.memory.find_actuators_with_new_boots(&witness.devices)
+    }
+
     /// Called once every replica has been read.
     pub fn confirm_session(&mut self) {
         self.is_session_provisional = false;

@@ -10,7 +10,7 @@ mod quorum;
 mod replica;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_law::driver::{DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
 use gerrow_law::surface::{Freshness, Surface};
@@ -54,6 +54,8 @@ pub(crate) struct ReplicatedAirframe {
     writer: ReplicaWriter,
     /// The final checkpoint from which this boot has started without proof. A late replica may show which boots ended with it.
     stored_final: Option<Box<Checkpoint>>,
+    /// By host: the copy of this boot's checkpoint with which that host last stopped its actuators.
+    final_copies: BTreeMap<usize, Box<Checkpoint>>,
     /// Of the last checkpoint.
     version: Version,
     /// The number of the last checkpoint that this host has synced.
@@ -83,6 +85,7 @@ impl ReplicatedAirframe {
             version: Version { generation: 0, number: 0, boot: setup.boot },
             setup,
             stored_final: None,
+            final_copies: BTreeMap::new(),
             synced_number: 0,
             wall_clock_offset_us: None,
             lane_messages: VecDeque::new(),
@@ -199,6 +202,9 @@ impl ReplicatedAirframe {
     ) {
         match reply {
             ReplicaReply::State { boot, checkpoint, is_live } if boot == self.version.boot => {
+                let final_copy =
+                    checkpoint.as_ref().filter(|copy| copy.version.boot == boot && !copy.stopped_actuators.is_empty());
+                self.final_copies.extend(final_copy.map(|copy| (host_index, copy.clone())));
                 let is_read = match (&mut self.state, checkpoint) {
                     (State::Recovering(recovery), checkpoint) => {
                         recovery.handle_state(host_index, checkpoint.map(|checkpoint| *checkpoint), is_live);
@@ -228,7 +234,11 @@ impl ReplicatedAirframe {
 
     /// Stores the last checkpoint of this boot.
     pub fn store_final(&mut self, stopped_actuators: ProcessSet, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
-        self.call_airframe(time, actions, |airframe, actions| airframe.store_final(stopped_actuators, actions));
+        let witnesses = std::mem::take(&mut self.final_copies);
+        self.call_airframe(time, actions, |airframe, actions| {
+            let remote_actuators = witnesses.values().map(|witness| airframe.find_stopped_actuators(witness));
+            airframe.store_final(remote_actuators.fold(stopped_actuators, |all, actuators| all | actuators), actions);
+        });
     }
 
     /// Takes what a replica that has replied late holds beyond this airframe. Returns whether it may now be replaced.

@@ -32,6 +32,13 @@ pub(crate) enum ReplicaReply {
     Unread,
 }
 
+impl ReplicaReply {
+    /// Gives the airframe the result of [`Replica::create_final_copy`], so that it outlasts this host's disk.
+    pub fn from_final_copy(copy: Box<Checkpoint>) -> Self {
+        Self::State { boot: copy.version.boot, checkpoint: Some(copy), is_live: false }
+    }
+}
+
 /// A checkpoint for the disk, and whether to sync it.
 pub(crate) type DiskWrite = (Box<Checkpoint>, bool);
 

@@ -878,6 +878,50 @@ fn p2_orderly_restart_of_every_host_denies_only_for_the_boots_that_ended_with_it
     }
 }
 
+/// `stopped_hosts` stop in that order, the others follow, and the actuators' machine, host 1, is replaced.
+fn query_after_replacement(flight: &mut Flight, stopped_hosts: &[usize]) -> ExecutionStatus {
+    for &host in stopped_hosts.iter().chain(&[2, 3, 4, 5, 6]) {
+        flight.world.shut_down_host(host);
+        flight.advance_time(20);
+    }
+    flight.world.stop_host(1, Restart::EmptyDisk);
+    flight.world.start_hosts();
+    flight.advance_time(300);
+    query_lost_actuation(flight)
+}
+
+fn start_with_remote_actuators() -> Flight {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    flight.world.actuator_host = 1;
+    flight.execute_command(ReleaseCargo);
+    flight
+}
+
+#[test]
+fn p2_command_is_denied_after_the_replacement_of_an_actuator_s_host_that_stopped_before_the_airframe() {
+    assert_eq!(query_after_replacement(&mut start_with_remote_actuators(), &[1, AIRFRAME_HOST]), NotExecuted);
+}
+
+/// An expected failure: see journal/bug-425-replaced-host-leaves-open-command-unknown.md.
+#[test]
+#[should_panic = "the command is unknown"]
+fn p2_command_is_denied_after_the_replacement_of_an_actuator_s_host_that_stopped_after_the_airframe() {
+    let status = query_after_replacement(&mut start_with_remote_actuators(), &[AIRFRAME_HOST, 1]);
+    assert_eq!(status, NotExecuted, "the command is unknown");
+}
+
+#[test]
+fn p2_stop_of_an_actuator_s_host_proves_nothing_about_a_later_boot_of_the_actuator() {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    flight.world.actuator_host = 1;
+    flight.world.shut_down_host(1);
+    flight.advance_time(20);
+    flight.world.start_hosts();
+    // The first query registers the actuator's boot, which then outlives the airframe's.
+    flight.execute_command(ReleaseCargo);
+    assert_eq!(query_after_replacement(&mut flight, &[AIRFRAME_HOST]), Unknown);
+}
+
 #[test]
 fn p2_effect_starts_although_the_replica_beside_its_actuator_has_never_replied() {
     let mut flight = Flight::new(World::new(0, SEPARATE_HOST.0, SEPARATE_HOST.1));

@@ -162,6 +162,7 @@ impl World {
         }
         let host = self.hosts.get_mut(&index).unwrap();
         let copy = host.replica.as_ref().and_then(|replica| replica.create_final_copy(actuators));
+        self.replica_replies.extend(copy.clone().map(|copy| (index, ReplicaReply::from_final_copy(copy))));
         host.synced = copy.map(|copy| *copy).or(host.shared.clone()).or(host.cached.clone());
         self.stop_host(index, Restart::KeptDisk);
     }
