@@ -59,6 +59,7 @@ VARIANTS = {
     "old_setpoint_after_journal_loss": ["--refilled"],
     "one_way_bus_partition_reported_healthy": ["--controllers"],
     "power_cut_undoes_unconfirmed_effect": ["--applied-effects"],
+    "record_reports_unapplied_effect_as_executed": ["--explain"],
     "restarted_lane_reports_flying": ["--one-lane", "--kill-airframe"],
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
     "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
