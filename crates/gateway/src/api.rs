@@ -200,6 +200,18 @@ impl Command {
         CommandSpec { id: self.id.clone(), action: self.action, value: self.value }
     }
 
+    /// Returns what a client is shown of an open row to which a lost commit may have given an outcome.
+    pub(crate) fn into_unconfirmed(self) -> Self {
+        let reason = Some("it was open when the gateway started, and its state is not yet confirmed".into());
+        Self { state: CommandState::Unknown, bound_frame: None, reason, ..self }
+    }
+
+    /// Applies [`Self::into_unconfirmed`] if the row is still open and is one of `unconfirmed_ids`.
+    pub(crate) fn mask_state(self, unconfirmed_ids: &crate::journal::CommandKeys) -> Self {
+        let is_unconfirmed = !self.has_outcome() && unconfirmed_ids.contains(&(self.aircraft, self.id.clone()));
+        if is_unconfirmed { self.into_unconfirmed() } else { self }
+    }
+
     /// Returns whether the state is final or `unknown`, so that a client stops waiting.
     pub fn has_outcome(&self) -> bool {
         self.state.is_final() || self.state == CommandState::Unknown

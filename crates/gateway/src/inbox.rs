@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::api::{ApiError, Command};
-use crate::journal::{Applied, ValueEdit};
+use crate::journal::{Applied, CommandKeys, ValueEdit};
+
+/// How long a search waits for a [`Recovery`], and how long after the start of an epoch an unread mark can prolong that.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub enum Input {
     /// It is dropped unanswered unless this replica leads `term` until the answer.
@@ -97,6 +100,19 @@ pub enum Operation {
         time_unix_us: u64,
         operator: String,
     },
+    /// `None` stands for every aircraft, and a number outside the range for none.
+    GetRecovery {
+        aircraft: Option<u32>,
+    },
+}
+
+/// How far a journal that may be stale has caught up from the aircraft.
+#[derive(Serialize, Deserialize)]
+pub enum Recovery {
+    /// The journal may soon get commands or outcomes of `aircraft` that clients have already seen.
+    Pending { aircraft: u32 },
+    /// It is complete or has stalled. The rows of `unconfirmed_ids` are open, and their commands may have an outcome.
+    Ended { unconfirmed_ids: CommandKeys },
 }
 
 impl Operation {
@@ -126,13 +142,16 @@ pub enum Reply {
     Found(Command),
     /// Whether the edit took effect.
     Edited(bool),
+    Recovery(Recovery),
 }
 
 impl Reply {
     pub fn into_command(self) -> Command {
         match self {
             Self::Written(command) | Self::Found(command) => command,
-            Self::Edited(_) => unreachable!("an operation on a command is answered with that command"),
+            Self::Edited(_) | Self::Recovery(_) => {
+                unreachable!("an operation on a command is answered with that command")
+            }
         }
     }
 }

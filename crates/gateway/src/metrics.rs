@@ -65,7 +65,7 @@ impl Metrics {
     }
 
     pub fn observe_latencies(&self, committed: &[Committed]) {
-        for Committed { command, first_new_stage } in committed {
+        for Committed { command, first_new_stage, .. } in committed {
             for stage in &command.stages[*first_new_stage..] {
                 if stage.state == CommandState::Executed && command.restores.is_none() && command.position.is_some() {
                     let latency_us = stage.time_unix_us.saturating_sub(command.stages[0].time_unix_us);

@@ -54,6 +54,8 @@ pub struct HeldDatagram {
 pub struct Batch {
     aircraft: HashSet<u32>,
     ids: HashSet<CommandId>,
+    /// The aircraft of which it stores a fetched command.
+    fetched_aircraft: HashSet<u32>,
     pub datagrams: Vec<HeldDatagram>,
     pub requests: Vec<ParkedRequest>,
     /// One for each edit.
@@ -109,6 +111,8 @@ impl Committer {
     pub fn add_chain_write(&mut self, aircraft: u32, ChainWrite { actuator, record, command, state }: ChainWrite) {
         if let Some(command) = command {
             self.add_write(aircraft, command.spec.id.clone(), Change::Record(Box::new(command)));
+            // Only a fetch changes a command together with its chain's state.
+            self.collecting.fetched_aircraft.extend(state.is_some().then_some(aircraft));
         }
         self.begin_write(aircraft);
         self.due_time = Some(Instant::now());
@@ -148,6 +152,10 @@ impl Committer {
     /// Returns the batch after which every write of `id` so far is durable.
     pub fn find_command_batch(&mut self, id: &CommandId) -> Option<&mut Batch> {
         self.iter_batches().find(|batch| batch.ids.contains(id))
+    }
+
+    pub fn has_fetched_commands(&mut self, aircraft: u32) -> bool {
+        self.iter_batches().any(|batch| batch.fetched_aircraft.contains(&aircraft))
     }
 
     pub fn get_last_position(&self, aircraft: u32) -> u64 {

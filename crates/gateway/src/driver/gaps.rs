@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use gerrow_protocol::uplink::{Gap, GapCause, Submission};
-use gerrow_record::{CommandId, CommandState, Process};
+use gerrow_record::{CommandId, Process};
 
 use super::requests::Progress;
 use super::{Driver, Slot, UplinkNode};
@@ -82,8 +82,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         {
             Progress::Held
         } else {
-            let reason = Some("it was open when the gateway started, and its state is not yet confirmed".into());
-            Progress::Done(Command { state: CommandState::Unknown, bound_frame: None, reason, ..stored }.into())
+            Progress::Done(stored.into_unconfirmed().into())
         }
     }
 

@@ -9,6 +9,7 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::{print_warning, watchdog};
 
 use super::events::format_state_key;
+use super::recovery::RecoveryState;
 use super::routes::RouteTable;
 use super::{Committer, Driver, Slot, UplinkNode};
 use crate::api::read_unix_time_ms;
@@ -49,20 +50,24 @@ impl<N: UplinkNode> Driver<'_, N> {
             let inherited_gaps = (summary.chains.each_ref()).map(|chain| {
                 chain.state.missing.last().map(|mark| GapCause::RecordMissing { sequence: mark.sequence })
             });
+            let recovery = RecoveryState::new(&summary);
             let uplink = create_uplink(NodeConfig { boot, ..link.node.clone() }, summary);
             self.timers.insert((0, self.slots.len()));
             let state = view.decode_value(&format_state_key(aircraft))?.unwrap_or_default();
             let collector = Collector::new(aircraft, link.node.keys.get_topology(), state);
             let alert = AlertLatch::new(aircraft, view.find_alert(aircraft)?);
             let node = (self.wrap_uplink)(aircraft, uplink);
-            self.slots.push(Slot {
+            let mut slot = Slot {
                 node,
                 deadline_ns: 0,
                 collector,
                 alert,
                 inherited_gaps,
+                recovery,
                 early_datagrams: Default::default(),
-            });
+            };
+            slot.remove_confirmed_ids();
+            self.slots.push(slot);
         }
         // The last leader may have died between a commit and its events. A client may see a state twice, too.
         for command in view.list_unrecorded_changes()? {

@@ -9,6 +9,7 @@ mod datagrams;
 mod events;
 mod gaps;
 mod leadership;
+mod recovery;
 mod requests;
 mod routes;
 mod statuses;
@@ -80,6 +81,7 @@ struct Slot<N> {
     alert: AlertLatch,
     /// The newest missing record of each chain, when this leadership began.
     inherited_gaps: [Option<GapCause>; 4],
+    recovery: recovery::RecoveryState,
     /// Those that wait for the report of their send frame, and for no commit.
     early_datagrams: VecDeque<HeldDatagram>,
 }
@@ -215,6 +217,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             self.effects.record_event(aircraft, Process::GATEWAY, read_monotonic_ns(), event);
         }
         self.publish_stored_alerts()?;
+        self.load_ids_in_flight()?;
         let (mut status_deadline_ns, mut published_ns) = (0, 0);
         while !stop_requested.load(Ordering::Relaxed) {
             watchdog::begin_work(read_monotonic_ns());
@@ -270,7 +273,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             Input::Leadership(term) => self.change_leadership(term)?,
             Input::Applied(applied) => self.handle_applied(applied),
             Input::Reloaded => {
-                self.ids_in_flight.clear();
+                self.load_ids_in_flight()?;
                 self.publish_stored_alerts()?;
                 self.gateway.publish_reload();
             }
@@ -380,6 +383,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             }
             deadline_ns = self.call_node(index, N::poll).deadline_ns;
         }
+        self.slots[index].remove_confirmed_ids();
         let previous_ns = std::mem::replace(&mut self.slots[index].deadline_ns, deadline_ns);
         if previous_ns != deadline_ns {
             self.timers.remove(&(previous_ns, index));

@@ -12,7 +12,7 @@ use super::commit::ParkedRequest;
 use super::gaps::{HOLD_TIMEOUT, HeldRequest, describe_unproven_id};
 use super::{Driver, Effects, UplinkNode};
 use crate::api::{ApiError, Command, read_unix_time_ms};
-use crate::inbox::{Operation, Reply, Request, Target};
+use crate::inbox::{Operation, Recovery, Reply, Request, Target};
 use crate::journal::{Applied, Change, Committed, ValueEdit};
 use crate::operators;
 
@@ -27,6 +27,7 @@ pub enum Progress {
     Held,
     /// The request is answered by the commit of this edit.
     Editing(ValueEdit),
+    Recovery(Recovery),
 }
 
 impl<N: UplinkNode> Driver<'_, N> {
@@ -45,6 +46,7 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
             Ok(Progress::Held) => return self.held_requests.push(HeldRequest { request, has_written, deadline_ns }),
             Ok(Progress::Editing(edit)) => return self.effects.committer.add_edit(edit, Some(request.reply)),
+            Ok(Progress::Recovery(recovery)) => Ok(Reply::Recovery(recovery)),
             Err(error) => Err(error),
         };
         let _ = request.reply.send(result);
@@ -68,6 +70,7 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
             Operation::Cancel { id, .. } => (id, None),
             Operation::Find { id, target } => (id, *target),
+            &Operation::GetRecovery { aircraft } => return Ok(Progress::Recovery(self.get_recovery(aircraft))),
             Operation::Edit(edit) => return self.check_journal().map(|()| Progress::Editing(edit.clone())),
             &Operation::Acknowledge { aircraft, time_unix_us, ref operator } => {
                 self.check_journal()?;
@@ -154,7 +157,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         let accepted = applied.commands.iter().filter(|committed| !committed.command.is_fetched);
         accepted.for_each(|committed| metrics.observe_latencies(std::slice::from_ref(committed)));
         if let Some((batch, start_time)) = &mut commit {
-            for Committed { command, first_new_stage } in &applied.commands {
+            for Committed { command, first_new_stage, .. } in &applied.commands {
                 self.effects.record_client_events(command, *first_new_stage);
                 self.recorded_event_id = command.event_id;
             }
@@ -164,14 +167,18 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
             metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         }
-        for Committed { command, .. } in applied.commands {
+        for committed in applied.commands {
+            let (is_confirmed, command) = (self.track_confirmation(&committed), committed.command);
             if command.has_outcome() {
                 self.ids_in_flight.remove(&command.id);
                 self.accepted_ids.remove(&command.id);
             } else {
                 self.ids_in_flight.insert(command.id.clone());
             }
-            self.gateway.publish_command(command);
+            // Any other row changes again when it is resumed or gets an outcome.
+            if is_confirmed {
+                self.gateway.publish_command(command);
+            }
         }
         metrics.commands_in_flight.set(self.ids_in_flight.len() as i64);
         applied.events.into_iter().for_each(|event| self.gateway.publish_event(event));
@@ -184,6 +191,14 @@ impl<N: UplinkNode> Driver<'_, N> {
             let _ = reply.map(|reply| reply.send(Ok(Reply::Edited(has_effect))).is_ok());
         }
         batch.requests.into_iter().for_each(|parked| self.handle_request(parked.request, parked.has_written));
+    }
+
+    pub(super) fn load_ids_in_flight(&mut self) -> anyhow::Result<()> {
+        let commands = self.reader.begin_read()?.list_commands_in_flight()?.into_iter();
+        let served = commands.filter(|command| self.gateway.get_aircraft_range().contains(&command.aircraft));
+        self.ids_in_flight = served.map(|command| command.id).collect();
+        self.gateway.get_metrics().commands_in_flight.set(self.ids_in_flight.len() as i64);
+        Ok(())
     }
 
     pub(super) fn handle_write_failure(&mut self, failure: Option<String>) {

@@ -1,10 +1,11 @@
 //! The gateway as the HTTP API and the MAVLink adapter see it.
 //!
-//! Submissions, cancellations and look-ups of an ID without an outcome go to the leader's driver. Everything else reads
-//! the local journal or the published statuses.
+//! Submissions, cancellations and look-ups of an ID without an outcome go to the leader's driver, which also says whether
+//! the history has caught up. Everything else reads the local journal or the published statuses.
 
 mod admission;
 mod events;
+mod recovery;
 mod statuses;
 mod values;
 #[cfg(test)]
@@ -318,7 +319,9 @@ impl Gateway {
     /// Answers a client's search; see [`Self::run_verified_search`].
     pub(crate) async fn search_verified_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
         let limit = validate_limit(query.limit.unwrap_or(DEFAULT_HISTORY_ROWS))?;
-        self.run_verified_search(&self.0.search_permits, move |view| view.search_history(&query, limit)).await
+        let unconfirmed_ids = self.wait_for_recovery(query.aircraft).await?;
+        let search = move |view: &JournalView| view.search_masked_history(&query, limit, &unconfirmed_ids);
+        self.run_verified_search(&self.0.search_permits, search).await
     }
 
     /// Relies on the indexes, so its time does not grow with the journal.

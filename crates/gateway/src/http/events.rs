@@ -20,12 +20,14 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
 use super::access::authenticate_headers;
 use crate::Gateway;
 use crate::api::{ApiError, Command, Update};
+use crate::inbox::Recovery;
 use crate::operators::Authenticator;
 
 /// How often the stream sends a comment.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the stream checks its token again, and how old the replicas' tokens may be at that check.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(750);
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The fields of one server-sent event.
 #[derive(utoipa::ToSchema)]
@@ -50,7 +52,9 @@ pub async fn stream_events(
     Extension(authenticator): Extension<Arc<Authenticator>>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let last_event_id = match headers.get("last-event-id").filter(|value| !value.is_empty()) {
+    let event_id_header = headers.get("last-event-id").filter(|value| !value.is_empty());
+    let is_resuming = event_id_header.is_some();
+    let last_event_id = match event_id_header {
         None => gateway.get_last_event_id().await?,
         Some(value) => {
             let event_id = value.to_str().ok().and_then(|text| text.parse().ok());
@@ -72,6 +76,8 @@ pub async fn stream_events(
         keep_alive,
         last_event_id,
         is_behind: true,
+        is_resuming,
+        recovery_poll_time: None,
         queue: VecDeque::new(),
     };
     let stream = Sse::new(futures_util::stream::unfold(subscription, |mut subscription| async {
@@ -91,6 +97,10 @@ struct Subscription {
     keep_alive: Interval,
     last_event_id: u64,
     is_behind: bool,
+    /// Whether the replay that `Last-Event-ID` requests has not ended.
+    is_resuming: bool,
+    /// Set while that replay waits for the journal to catch up. The stream then has only `aircraft` events.
+    recovery_poll_time: Option<Instant>,
     queue: VecDeque<Event>,
 }
 
@@ -108,6 +118,9 @@ impl Subscription {
             tokio::select! {
                 _ = self.keep_alive.tick() => return Ok(Event::default().comment("")),
                 () = sleep_until(self.next_check_time) => {}
+                () = sleep_until(self.recovery_poll_time.unwrap_or(self.next_check_time)) => {
+                    self.is_behind = self.recovery_poll_time.is_some();
+                }
                 // Another replica may have the changes that this one no longer gets.
                 error = self.gateway.get_group().wait_for_outage() => return Err(error),
                 update = self.updates.recv() => self.queue_update(&update.unwrap_or(Update::Reload)),
@@ -129,6 +142,16 @@ impl Subscription {
     }
 
     async fn read_changes(&mut self) -> Result<(), ApiError> {
+        let recovery = self.gateway.get_recovery(None).await?;
+        if self.is_resuming && matches!(recovery, Recovery::Pending { .. }) {
+            self.is_behind = false;
+            if self.recovery_poll_time.replace(Instant::now() + RECOVERY_POLL_INTERVAL).is_none() {
+                self.updates = self.gateway.subscribe_updates();
+                self.queue_fleet().await?;
+            }
+            return Ok(());
+        }
+        self.recovery_poll_time = None;
         // Subscribing first leaves no gap between the journal and the live updates; the IDs remove the overlap.
         self.updates = self.gateway.subscribe_updates();
         // Such an ID says nothing about any row.
@@ -136,18 +159,33 @@ impl Subscription {
             self.last_event_id = 0;
         }
         let updates = self.gateway.list_updates(self.last_event_id).await?;
-        updates.iter().for_each(|update| self.queue_update(update));
+        for update in &updates {
+            match (update, &recovery) {
+                (Update::Command(command), Recovery::Ended { unconfirmed_ids }) => {
+                    self.queue_command(&Command::clone(command).mask_state(unconfirmed_ids));
+                }
+                // The row may be stale, and its outcome follows as another change.
+                (Update::Command(command), _) if !command.has_outcome() => self.last_event_id = command.event_id,
+                _ => self.queue_update(update),
+            }
+        }
         if updates.len() < crate::handle::MAX_PAGE_ROWS as usize {
-            self.is_behind = false;
-            let fleet = self.gateway.wait_for_statuses(Gateway::list_aircraft).await?;
-            self.queue.extend(fleet.iter().map(|aircraft| create_event("aircraft", aircraft)));
+            (self.is_behind, self.is_resuming) = (false, false);
+            self.queue_fleet().await?;
             self.queue.push_back(Event::default().event("ready").data("{}").id(self.last_event_id.to_string()));
         }
         Ok(())
     }
 
+    async fn queue_fleet(&mut self) -> Result<(), ApiError> {
+        let fleet = self.gateway.wait_for_statuses(Gateway::list_aircraft).await?;
+        self.queue.extend(fleet.iter().map(|aircraft| create_event("aircraft", aircraft)));
+        Ok(())
+    }
+
     fn queue_update(&mut self, update: &Update) {
         match update {
+            Update::Command(_) | Update::Event(_) if self.recovery_poll_time.is_some() => {}
             Update::Command(command) => self.queue_command(command),
             Update::Event(event) if event.event_id > self.last_event_id => {
                 self.last_event_id = event.event_id;
@@ -155,7 +193,7 @@ impl Subscription {
             }
             Update::Event(_) => {}
             Update::Aircraft(aircraft) => self.queue.push_back(create_event("aircraft", &**aircraft)),
-            Update::Reload => self.is_behind = true,
+            Update::Reload => (self.is_behind, self.recovery_poll_time) = (true, None),
         }
     }
 

@@ -8,6 +8,7 @@ use gerrow_record::Topology;
 use tokio::runtime::Runtime;
 
 use super::*;
+use crate::inbox::{Operation, Recovery, Reply};
 use crate::journal::JournalWriter;
 use crate::journal::tests::{create_journal, fill_journal, list_queries};
 use crate::operators::{Operator, Rights, TOKEN_FILE_NAME, TokenFile};
@@ -49,7 +50,12 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
     std::thread::spawn(move || {
         for input in inbox.queue {
             if let crate::inbox::Input::Request { request, .. } = input {
-                let _ = request.reply.send(Err(crate::api::ApiError::NotFound(String::new())));
+                let _ = request.reply.send(match request.operation {
+                    Operation::GetRecovery { .. } => {
+                        Ok(Reply::Recovery(Recovery::Ended { unconfirmed_ids: [].into() }))
+                    }
+                    _ => Err(crate::api::ApiError::NotFound(String::new())),
+                });
             }
         }
     });

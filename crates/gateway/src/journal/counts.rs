@@ -27,7 +27,7 @@ pub fn count_stages(connection: &Connection, committed: &[Committed]) -> Result<
     }
     let stored = find_value(connection, StageCounts::KEY)?;
     let mut counts: StageCounts = stored.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default();
-    for Committed { command, first_new_stage } in committed {
+    for Committed { command, first_new_stage, .. } in committed {
         for stage in &command.stages[*first_new_stage..] {
             *counts.by_state.entry(get_state_name(stage.state).into()).or_default() += 1;
             counts.restored_setpoint_count +=

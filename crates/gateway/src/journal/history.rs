@@ -6,11 +6,12 @@
 //! is rare by itself is thereby answered in one request.
 
 use anyhow::Result;
+use gerrow_record::CommandState;
 use rusqlite::types::Value;
 use rusqlite::{OptionalExtension, params_from_iter};
 
 use super::checksum::decode_row;
-use super::{Entry, JournalView, get_state_name};
+use super::{CommandKeys, Entry, JournalView, get_state_name};
 use crate::api::{Command, HistoryPage, HistoryQuery};
 
 pub(super) const MAX_EXAMINED_ROWS: i64 = 10_000;
@@ -22,6 +23,7 @@ struct Condition {
     value: Value,
 }
 
+const OPEN_STATES_SQL: &str = "state IN (?V, 'queued', 'sent', 'bound')";
 const ANY_ROW: Condition = Condition { index: "by_order", sql: "?V ISNULL", value: Value::Null };
 
 fn list_conditions(query: &HistoryQuery, search: Option<&str>) -> Vec<Condition> {
@@ -55,9 +57,25 @@ impl JournalView<'_> {
 
     /// Returns up to `limit` matching commands, newest first.
     pub fn search_history(&self, query: &HistoryQuery, limit: u32) -> Result<HistoryPage> {
+        self.search_masked_history(query, limit, &CommandKeys::new())
+    }
+
+    /// As [`Self::search_history`], with the state `unknown` for the open rows of `unconfirmed_ids`.
+    pub fn search_masked_history(
+        &self,
+        query: &HistoryQuery,
+        limit: u32,
+        unconfirmed_ids: &CommandKeys,
+    ) -> Result<HistoryPage> {
         let before = query.before.map_or(i64::MAX, |before| i64::try_from(before).unwrap_or(i64::MAX));
         let search = query.search.as_deref().map(|text| self.select_prefix(text)).transpose()?;
-        let conditions = list_conditions(query, search);
+        let mut conditions = list_conditions(query, search);
+        if query.state == Some(CommandState::Unknown) && !unconfirmed_ids.is_empty() {
+            conditions
+                .iter_mut()
+                .filter(|condition| condition.index == "by_state")
+                .for_each(|condition| condition.sql = OPEN_STATES_SQL);
+        }
 
         // The request examines the keys from `lowest` to `before`.
         let (mut lowest, mut index) = (before, ANY_ROW.index);
@@ -82,9 +100,10 @@ impl JournalView<'_> {
         let mut rows = statement.query(params_from_iter(&values))?;
         let mut commands = Vec::new();
         while let Some(row) = rows.next()? {
-            let command = Command::from(decode_row::<Entry>(row)?);
+            let command = Command::from(decode_row::<Entry>(row)?).mask_state(unconfirmed_ids);
             let time_ms = command.stages.first().map_or(0, |stage| stage.time_unix_us / 1000);
             if search.is_none_or(|prefix| has_prefix(command.id.as_str(), prefix))
+                && query.state.is_none_or(|state| state == command.state)
                 && query.since_ms.is_none_or(|since_ms| since_ms <= time_ms)
                 && query.until_ms.is_none_or(|until_ms| time_ms <= until_ms)
             {
@@ -105,8 +124,8 @@ impl JournalView<'_> {
     /// Returns the lowest key that the budget reaches on the condition's index: 0 if it covers every match, and
     /// `None` if the index can't be used.
     fn measure_reach(&self, condition: &Condition, before: i64) -> Result<Option<i64>> {
-        // The ID index is not in the order of keys, so it helps only if the budget covers all matches.
-        let is_ordered = condition.index != "by_folded_id";
+        // A range of IDs or states is not in the order of keys, so it helps only if the budget covers all matches.
+        let is_ordered = condition.index != "by_folded_id" && condition.sql != OPEN_STATES_SQL;
         let sql = format!(
             "SELECT order_key FROM commands INDEXED BY {} WHERE {} {} LIMIT 1 OFFSET {MAX_EXAMINED_ROWS}",
             condition.index,

@@ -31,13 +31,14 @@ mod verification;
 mod write_ahead_log;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use gerrow_law::driver::UNKNOWN_EXECUTED_FRAME;
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::CommandState;
+use gerrow_record::{CommandId, CommandState};
 use rusqlite::{Connection, OpenFlags, Params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -60,6 +61,9 @@ pub use values::StoredValue;
 pub use writer::JournalWriter;
 
 const FILE_NAME: &str = "journal.sqlite";
+
+/// Each command's aircraft and ID.
+pub type CommandKeys = BTreeSet<(u32, CommandId)>;
 
 /// Everything that the journal holds about one command.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -130,6 +130,14 @@ impl JournalView<'_> {
         Ok(commands)
     }
 
+    /// Returns the commands without an outcome.
+    pub fn list_commands_in_flight(&self) -> Result<Vec<Command>> {
+        self.query_commands(
+            "SELECT entry FROM commands INDEXED BY by_state WHERE state IN ('queued', 'sent', 'bound')",
+            [],
+        )
+    }
+
     /// Leaves `open` empty; see [`Self::read_open_commands`].
     pub fn read_summary(&self, aircraft: u32) -> Result<JournalSummary> {
         let ranked_setpoints = self.list_ranked_setpoints(aircraft, read_unix_time_ms())?;

@@ -75,6 +75,8 @@ pub struct Committed {
     pub command: Command,
     /// The index of the first stage that the transaction added.
     pub first_new_stage: usize,
+    /// See [`CommandRecord::generation`].
+    pub generation: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -108,7 +110,7 @@ pub fn apply_transaction(
         *last_event_id += 1;
         entry.event_id = *last_event_id;
         store_entry(connection, &entry, is_stored)?;
-        commands.push(Committed { command: entry.into(), first_new_stage });
+        commands.push(Committed { generation: entry.record.generation, command: entry.into(), first_new_stage });
     }
     apply_changes(connection, &transaction.chain_changes)?;
     super::counts::count_stages(connection, &commands)?;

@@ -227,6 +227,10 @@ impl Group {
         self.view.borrow().leader.is_some_and(|leader| leader.index == self.membership.own_index)
     }
 
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.view.borrow().epoch.map(|epoch| epoch.number)
+    }
+
     pub fn get_epoch_age(&self) -> Duration {
         self.view.borrow().epoch.map_or(Duration::ZERO, |epoch| epoch.start_time.elapsed())
     }
@@ -288,7 +292,7 @@ impl Group {
     pub async fn call_leader(&self, mut operation: Operation) -> Result<Reply, ApiError> {
         let (arrival_time, age) = (Instant::now(), operation.compute_age());
         let mut leader = self.wait_for_leader().await?;
-        if leader.term == READ_ONLY_TERM {
+        if leader.term == READ_ONLY_TERM && !matches!(operation, Operation::GetRecovery { .. }) {
             return Err(self.describe_outage());
         }
         let call = async {
