@@ -13,14 +13,14 @@ use rustix::process::{Signal, kill_process};
 use crate::fleet::{Fleet, Pause, TIMEOUT, create_request, format_output, get_http_status};
 use crate::wait::wait_until;
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
     }
 }
 
-fn remove_directory(directory: &Path) {
+pub fn remove_directory(directory: &Path) {
     fs::remove_dir_all(directory).unwrap();
 }
 
@@ -38,7 +38,7 @@ fn restore_journal_and_devices(data: &Path, backups: &Path) {
     }
 }
 
-fn create_generated_request(id: &str, action: &str) -> CommandRequest {
+pub fn create_generated_request(id: &str, action: &str) -> CommandRequest {
     CommandRequest { is_new_id: true, ttl_ms: Some(60_000), ..create_request(id, action, None) }
 }
 

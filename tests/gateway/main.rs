@@ -9,6 +9,7 @@ mod events;
 mod fleet;
 mod history;
 mod limits;
+mod recovery;
 mod status;
 #[path = "../support/wait.rs"]
 mod wait;

@@ -152,8 +152,8 @@ pub struct Command {
     /// Also null for an executed command whose device has lost the frame, which is at most 5 after `bound_frame`.
     pub executed_frame: Option<u64>,
     pub reason: Option<String>,
-    /// The position among its aircraft's accepted submissions, from 1; null for a restoration, and for a command
-    /// from the aircraft's logs whose position is unknown or contradicts that of a command accepted during the gap.
+    /// The position among its aircraft's accepted submissions, from 1; null for a restoration, and where it is unknown
+    /// after the loss of a journal. An open command's becomes null if it turns out to contradict an earlier command's.
     pub position: Option<u64>,
     /// Who submitted it.
     pub operator: Option<String>,

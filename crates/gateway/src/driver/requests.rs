@@ -236,13 +236,14 @@ impl<N: UplinkNode> Driver<'_, N> {
 impl Effects<'_> {
     /// Records what a client would on seeing the stages of `command` from `first_stage` on.
     pub(super) fn record_client_events(&mut self, command: &Command, first_stage: usize) {
-        let Some(position) = command.position.filter(|_| self.records_client_events && !command.is_fetched) else {
+        if !self.records_client_events || command.is_fetched || command.position.is_none() && command.operator.is_none()
+        {
             return;
-        };
+        }
         let id = command.id.clone();
         // The API counts positions from 1, and the record from 0.
-        let position = position - 1;
-        let submission = (first_stage == 0).then(|| Event::Submitted { spec: command.get_spec(), position });
+        let position = command.position.filter(|_| first_stage == 0).map(|position| position - 1);
+        let submission = position.map(|position| Event::Submitted { spec: command.get_spec(), position });
         let outcome = match (command.state, command.bound_frame) {
             _ if first_stage == command.stages.len() || !command.has_outcome() => None,
             (CommandState::Executed, Some(frame)) => Some(Event::Acknowledged { id, frame: Frame(frame) }),

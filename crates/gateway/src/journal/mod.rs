@@ -16,6 +16,7 @@ mod merge;
 mod migration;
 mod old_rows;
 mod owner;
+mod positions;
 mod raft_log;
 mod reader;
 mod rebuild;

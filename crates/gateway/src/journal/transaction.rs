@@ -17,12 +17,11 @@ use serde::{Deserialize, Serialize};
 use super::chains::{ChainChange, apply_changes};
 use super::checksum::encode_row;
 use super::events::{append_event, store_alert};
+use super::positions::{order_as_fetched, restore_position, store_order};
 use super::values::{delete_values, find_value, insert_value};
-use super::{Entry, HistoryOrder, JournalView, StoredValue, get_state_name, query_rows};
+use super::{Entry, JournalView, StoredValue, get_state_name, query_rows};
 use crate::api::{AircraftEvent, Alert, Command, Stage};
 
-/// Concurrent requests can be accepted in another order than they were received.
-const MAX_ACCEPTANCE_INVERSION_MS: i64 = 100;
 pub const RECORDED_EVENT_KEY: &str = "record/last-event-id";
 pub const COLUMN_NAMES: &str =
     "id, aircraft, action, operator, position, state, sequence, event_id, setpoint_time_ms, order_key";
@@ -102,9 +101,16 @@ pub fn apply_transaction(
         let mut entry = find_entry(connection, writes[0].aircraft, &writes[0].id)?;
         let is_stored = entry.is_some();
         let first_new_stage = entry.as_ref().map_or(0, |entry| entry.stages.len());
-        let mut is_changed = false;
+        let (mut is_changed, mut displaced) = (false, Vec::new());
         for write in &writes {
-            is_changed |= apply_write(connection, &mut entry, write)?;
+            is_changed |= apply_write(connection, &mut entry, write, &mut displaced)?;
+        }
+        for mut other in displaced {
+            *last_event_id += 1;
+            other.event_id = *last_event_id;
+            store_entry(connection, &other, true)?;
+            let (generation, first_new_stage) = (other.record.generation, other.stages.len());
+            commands.push(Committed { generation, command: other.into(), first_new_stage });
         }
         let Some(mut entry) = entry.filter(|_| is_changed) else { continue };
         *last_event_id += 1;
@@ -146,34 +152,6 @@ impl JournalView<'_> {
     }
 }
 
-/// Returns the position in the `origin` of a fetched command, unless it contradicts the journal's order of acceptance. A
-/// command that was accepted during the gap has a position that follows only those that the journal had kept. One that
-/// waited for a slot was also received out of order, but its `sequence` agrees with its position.
-fn select_fetched_position(
-    connection: &Connection,
-    aircraft: u32,
-    origin: &Origin,
-    sequence: Option<Sequence>,
-) -> Result<Option<u64>> {
-    let Some(position) = origin.position else { return Ok(None) };
-    for (condition, sign) in [("<= ? ORDER BY position DESC", 1), (">= ? ORDER BY position", -1)] {
-        let sql = format!(
-            "SELECT entry FROM commands INDEXED BY by_position WHERE aircraft = ? AND position {condition} LIMIT 1"
-        );
-        let Some(other) = query_rows::<Entry>(connection, &sql, params![aircraft, position as i64])?.pop() else {
-            continue;
-        };
-        let other_time_ms = other.record.get_origin().map(|origin| origin.received_at_ms);
-        let inversion_ms = other_time_ms.map_or(0, |time_ms| sign * (time_ms as i64 - origin.received_at_ms as i64));
-        let sequences = sequence.zip(other.record.get_sequence());
-        let is_signed_in_order = sequences.is_some_and(|(own, other)| (own > other) == (sign > 0));
-        if other.position == Some(position) || inversion_ms > MAX_ACCEPTANCE_INVERSION_MS && !is_signed_in_order {
-            return Ok(None);
-        }
-    }
-    Ok(Some(position))
-}
-
 /// Makes `entry` the newest command of the history.
 pub fn order_as_newest(connection: &Connection, entry: &mut Entry) -> Result<()> {
     let mut statement = connection.prepare_cached("SELECT coalesce(max(order_key), 0) FROM commands")?;
@@ -193,16 +171,6 @@ fn estimate_record_key(record: &CommandRecord, mark: Mark) -> u64 {
     let bound_frame = record.bound_frame.filter(|_| mark.digest == Digest::GENESIS);
     let bound_ns = bound_frame.map_or(0, |frame| frame.get_start_ns() as u64);
     estimate_signing_time_ns(mark.sequence).max(bound_ns) / 1000
-}
-
-/// Gives a command from the aircraft's logs the first unused key from `first_key` on.
-fn order_as_fetched(connection: &Connection, entry: &mut Entry, first_key: u64) -> Result<()> {
-    let mut key = first_key as i64;
-    while connection.prepare_cached("SELECT 1 FROM commands WHERE order_key = ?")?.exists([key])? {
-        key += 1;
-    }
-    entry.order = HistoryOrder { key, is_fetched: true };
-    Ok(())
 }
 
 fn apply_edit(connection: &Connection, edit: &ValueEdit) -> Result<bool> {
@@ -229,8 +197,13 @@ fn group_by_command(writes: &[Write]) -> Vec<Vec<&Write>> {
     groups
 }
 
-/// Returns whether `write` changed `slot`.
-fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write) -> Result<bool> {
+/// Returns whether `write` changed `slot`. It appends the rows that have lost their positions to `displaced`.
+fn apply_write(
+    connection: &Connection,
+    slot: &mut Option<Entry>,
+    write: &Write,
+    displaced: &mut Vec<Entry>,
+) -> Result<bool> {
     let Write { aircraft, time_unix_us, .. } = *write;
     let create_entry = |record: CommandRecord, position, operator| {
         let stages = vec![Stage { state: record.state, time_unix_us }];
@@ -256,11 +229,12 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
         }
         (Change::Record(record), None) => {
             let origin = record.get_origin();
-            let position = origin.map_or(Ok(None), |origin| {
-                select_fetched_position(connection, aircraft, origin, record.get_sequence())
-            })?;
             let operator = origin.and_then(Origin::get_operator);
-            let entry = slot.insert(create_entry((**record).clone(), position, operator.map(str::to_owned)));
+            let entry = slot.insert(create_entry((**record).clone(), None, operator.map(str::to_owned)));
+            for other in restore_position(connection, entry)? {
+                store_order(connection, &other)?;
+                displaced.push(other);
+            }
             // The command is from the aircraft's logs, and its record has the time of its acceptance.
             if let Some(origin) = origin.filter(|_| record.restores.is_none()) {
                 entry.stages.retain(|stage| stage.state != CommandState::Queued);

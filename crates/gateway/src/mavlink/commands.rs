@@ -248,8 +248,13 @@ impl Commander {
         }
         let query = HistoryQuery { aircraft: Some(self.aircraft), action: Some(action), ..Default::default() };
         let is_other = |other: &Command| other.id != command.id && other.restores.as_ref() != Some(&command.id);
+        let get_acceptance_time_us = |command: &Command| command.stages.first().map(|stage| stage.time_unix_us);
         let is_later = |other: &Command| match other.executed_frame.zip(command.executed_frame) {
             Some((other_frame, frame)) if other_frame != frame => other_frame > frame,
+            // Either may have lost its position in a fetch.
+            _ if other.restores.is_none() && other.position.is_some() != command.position.is_some() => {
+                get_acceptance_time_us(other) >= get_acceptance_time_us(command)
+            }
             _ => other.position >= command.position,
         };
         let latest = self.gateway.search_history(query).await?.commands;

@@ -5,6 +5,7 @@ mod events;
 mod indexes;
 mod old_rows;
 mod owner;
+mod positions;
 
 use std::time::Instant;
 
@@ -264,9 +265,10 @@ fn fetched_command_that_was_received_earlier_keeps_its_position_if_its_record_is
     for (sequence, expected_count) in [(11, 2), (9, 1)] {
         let (first, second) = ((1, 3000, 10), (2, 1000, sequence));
         for commands in [[first, second], [second, first]] {
-            let (_directory, mut writer, _) = create_journal();
-            let committed = writer.commit_writes(&commands.map(fetch_command)).unwrap();
-            let position_count = committed.iter().filter_map(|committed| committed.command.position).count();
+            let (_directory, mut writer, reader) = create_journal();
+            writer.commit_writes(&commands.map(fetch_command)).unwrap();
+            let stored = reader.begin_read().unwrap().list_changes(0, 9).unwrap();
+            let position_count = stored.iter().filter_map(|command| command.position).count();
             assert_eq!(position_count, expected_count, "{commands:?}");
         }
     }
@@ -287,25 +289,6 @@ fn fetched_commands_without_an_origin_keep_their_order_in_the_history() {
     writer.commit_writes(&[3, 2, 1].map(fetch_command)).unwrap();
     let page = reader.begin_read().unwrap().search_history(&HistoryQuery::default(), 9).unwrap();
     assert_eq!(Vec::from_iter(page.commands.iter().map(|command| command.id.as_str())), ["4", "3", "2", "1"]);
-}
-
-/// P3: the positions of one journal are in the order of execution.
-#[test]
-fn fetched_command_has_no_position_above_one_that_was_accepted_during_the_gap() {
-    let (_directory, mut writer, _reader) = create_journal();
-    let create_write = |(id, position, received_at_ms, is_submitted): (&str, u64, u64, bool)| {
-        let (issuer, spec) = (message::Issuer::Operator(None), create_spec(id, CommandAction::SetHeading));
-        let origin =
-            message::Origin { received_at_ms, issued_at_ms: None, ttl_ms: 1, issuer, position: Some(position) };
-        let record = Box::new(CommandRecord::from_origin(spec.clone(), origin));
-        let change =
-            if is_submitted { Change::Submitted { record, operator: "day".into() } } else { Change::Record(record) };
-        Write { aircraft: 0, id: spec.id, time_unix_us: 1000 * received_at_ms, change }
-    };
-    let commands =
-        [("new", 2, 9000, true), ("third", 3, 3000, false), ("second", 2, 2000, false), ("first", 1, 1000, false)];
-    let committed = writer.commit_writes(&commands.map(create_write)).unwrap();
-    assert!(committed.iter().map(|committed| committed.command.position).eq([Some(2), None, None, Some(1)]));
 }
 
 #[test]

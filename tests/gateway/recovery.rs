@@ -1,0 +1,74 @@
+//! The history, the event stream and the metrics of a gateway that has not yet caught up from the aircraft.
+
+use std::time::Duration;
+
+use gerrow_gateway::api::HistoryPage;
+use gerrow_record::{CommandState, Topology};
+
+use crate::disks::{copy_directory, create_generated_request, remove_directory};
+use crate::fleet::{Fleet, Pause, TIMEOUT};
+use crate::wait::wait_until;
+
+/// Returns the states on the first page that the gateway serves for `query`.
+fn list_states(fleet: &Fleet, query: &str) -> Vec<CommandState> {
+    let page: HistoryPage = wait_until("a page", || fleet.client.fetch_json(&format!("/v1/commands?{query}")).ok());
+    page.commands.iter().map(|command| command.state).collect()
+}
+
+fn list_replayed_states(fleet: &Fleet) -> Vec<serde_json::Value> {
+    let replay = fleet.open_events("Last-Event-ID: 0\r\n").take_while(|event| event.name != "ready");
+    replay.filter(|event| event.name == "command").map(|event| event.data["state"].clone()).collect()
+}
+
+fn pause_aircraft(fleet: &Fleet) -> Pause {
+    fleet.pause_processes(0, &Vec::from_iter(Topology::ONE_LANE.iter_onboard()))
+}
+
+#[test]
+fn history_and_replay_of_a_stale_or_empty_journal_have_every_outcome() {
+    let fleet = Fleet::start_processes(1);
+    let (backup, pause) = (fleet.directory.path().join("backup"), pause_aircraft(&fleet));
+    let request = create_generated_request("drop", "release-cargo");
+    let id = fleet.client.submit_command(0, &request, Duration::ZERO).unwrap().id;
+    let gateway_pause = Pause::new(vec![fleet.get_gateway_pid()]);
+    copy_directory(&fleet.get_journal_directory(), &backup);
+    drop((gateway_pause, pause));
+    fleet.wait_until_flying();
+    let ids = [fleet.run_uplink(0, "restart", "restart-engine", None).id, id];
+    let find_final_state =
+        |id| Some(fleet.client.get_command(id, TIMEOUT).ok()?.state).filter(|state| state.is_final());
+    let expected = ids.each_ref().map(|id| wait_until("a final state", || find_final_state(id)));
+
+    for is_stale in [true, false] {
+        fleet.replace_gateway(|directory| {
+            remove_directory(directory);
+            if is_stale {
+                copy_directory(&backup, directory);
+            }
+        });
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(list_states(&fleet, ""), expected, "is_stale {is_stale}"));
+            let (mut actual, mut expected) =
+                (list_replayed_states(&fleet), expected.map(|state| serde_json::json!(state)));
+            actual.sort_by_key(ToString::to_string);
+            expected.sort_by_key(ToString::to_string);
+            assert_eq!(actual, expected, "is_stale {is_stale}");
+        });
+    }
+}
+
+#[test]
+fn open_command_of_an_unreachable_aircraft_is_unknown_and_in_flight_after_a_restart() {
+    let fleet = Fleet::start_processes(1);
+    let _pause = pause_aircraft(&fleet);
+    fleet.client.submit_command(0, &create_generated_request("drop", "release-cargo"), Duration::ZERO).unwrap();
+    fleet.replace_gateway(|_| {});
+    for query in ["", "state=unknown"] {
+        assert_eq!(list_states(&fleet, query), [CommandState::Unknown], "{query}");
+    }
+    for query in ["state=queued", "state=sent", "aircraft=7"] {
+        assert_eq!(list_states(&fleet, query), [], "{query}");
+    }
+    assert_eq!(list_replayed_states(&fleet), ["unknown"]);
+    assert!(fleet.send_request("GET /metrics", "", "").1.contains("\ngerrow_commands_in_flight 1\n"));
+}
