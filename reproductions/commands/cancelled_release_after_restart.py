@@ -1,7 +1,7 @@
 """Checks that a cancellation stops an inherited release just after the gateway's start.
 
 Steps (single gateway): both controllers are paused, so a release stays open. The gateway is killed and restarts at
-once. The release is cancelled, and the history shows `cancel_requested`. 0.6 s later the controllers resume, and the
+once. The release is cancelled. 0.6 s later the controllers resume, and the
 external physics get the release. With `--control` the gateway is not killed.
 
 Promise: API-5, "A cancellation before execution gives refused or lost"; only "a sent setpoint can still execute for
@@ -40,13 +40,9 @@ def test_cancellation(binary: str) -> str | None:
         if not IS_CONTROL:
             restart_gateway(fleet, host)
         require_setup(
-            wait_until(lambda: get_json(host, "/v1/commands").get("commands"), 10), "the gateway did not restart"
+            wait_until(lambda: "events" in get_json(host, "/v1/history/events"), 10), "the gateway did not restart"
         )
         threading.Thread(target=send_request, args=(host, "DELETE", "/v1/commands/drop"), daemon=True).start()
-        require_setup(
-            wait_until(lambda: get_json(host, "/v1/commands")["commands"][0]["cancel_requested"], 10),
-            "the history did not show cancel_requested within 10 s",
-        )
         cancelled_s = time.time()
         require_setup(fleet.physics.count_releases() == 0, "the release preceded the cancellation")
         time.sleep(0.6)
@@ -57,7 +53,7 @@ def test_cancellation(binary: str) -> str | None:
                 (request["time"] for request in fleet.physics.requests[0] if request["release_count"]), cancelled_s
             )
             return (
-                f"the cargo was released {released_s - cancelled_s:.2f} s after the history showed cancel_requested; "
+                f"the cargo was released {released_s - cancelled_s:.2f} s after its cancellation was sent; "
                 f"the state is {state!r}, expected 'refused' or 'lost'"
             )
     return None

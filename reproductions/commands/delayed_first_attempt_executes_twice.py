@@ -60,7 +60,8 @@ def test_delayed_attempt(binary: str) -> str | None:
             erase_directory(fleet.get_gateway_directory(gateway_host))
         fleet.start_hosts(*fleet.gateway_hosts)
         require_setup(
-            wait_until(lambda: send_request(host, "GET", "/v1/commands")[0] == 200, 10), "the gateway did not restart"
+            wait_until(lambda: send_request(host, "GET", "/v1/history/events")[0] == 200, 10),
+            "the gateway did not restart",
         )
         delivery_event.set()
         first_attempt.getresponse().read()

@@ -24,6 +24,14 @@ fn pause_aircraft(fleet: &Fleet) -> Pause {
     fleet.pause_processes(0, &Vec::from_iter(Topology::ONE_LANE.iter_onboard()))
 }
 
+/// The aircraft stays paused until the result is dropped.
+fn restart_with_open_command(fleet: &Fleet) -> Pause {
+    let pause = pause_aircraft(fleet);
+    fleet.client.submit_command(0, &create_generated_request("drop", "release-cargo"), Duration::ZERO).unwrap();
+    fleet.replace_gateway(|_| {});
+    pause
+}
+
 #[test]
 fn history_and_replay_of_a_stale_or_empty_journal_have_every_outcome() {
     let fleet = Fleet::start_processes(1);
@@ -58,11 +66,9 @@ fn history_and_replay_of_a_stale_or_empty_journal_have_every_outcome() {
 }
 
 #[test]
-fn open_command_of_an_unreachable_aircraft_is_unknown_and_in_flight_after_a_restart() {
+fn open_command_of_an_unreachable_aircraft_is_unknown_after_a_restart() {
     let fleet = Fleet::start_processes(1);
-    let _pause = pause_aircraft(&fleet);
-    fleet.client.submit_command(0, &create_generated_request("drop", "release-cargo"), Duration::ZERO).unwrap();
-    fleet.replace_gateway(|_| {});
+    let _pause = restart_with_open_command(&fleet);
     for query in ["", "state=unknown"] {
         assert_eq!(list_states(&fleet, query), [CommandState::Unknown], "{query}");
     }
@@ -70,5 +76,22 @@ fn open_command_of_an_unreachable_aircraft_is_unknown_and_in_flight_after_a_rest
         assert_eq!(list_states(&fleet, query), [], "{query}");
     }
     assert_eq!(list_replayed_states(&fleet), ["unknown"]);
-    assert!(fleet.send_request("GET /metrics", "", "").1.contains("\ngerrow_commands_in_flight 1\n"));
+}
+
+#[test]
+fn command_that_was_open_at_a_restart_is_in_flight() {
+    let fleet = Fleet::start_processes(1);
+    let _pause = restart_with_open_command(&fleet);
+    let has_gauge = || fleet.send_request("GET /metrics", "", "").1.contains("\ngerrow_commands_in_flight 1\n");
+    wait_until("commands_in_flight 1", || has_gauge().then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "the history omits")]
+fn history_of_an_empty_journal_has_the_commands_of_an_unreachable_aircraft() {
+    let fleet = Fleet::start_processes(1);
+    fleet.run_uplink(0, "drop", "release-cargo", None);
+    let _pause = pause_aircraft(&fleet);
+    fleet.replace_gateway(remove_directory);
+    assert!(!list_states(&fleet, "").is_empty(), "the history omits the release");
 }

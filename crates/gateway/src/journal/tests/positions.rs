@@ -90,3 +90,12 @@ fn fetched_command_that_waited_follows_another_aircraft_s_that_passed_it() {
     let page = reader.begin_read().unwrap().search_history(&HistoryQuery::default(), 1).unwrap();
     assert_eq!(page.commands[0].id.as_str(), "waited", "the history is not in the order of acceptance");
 }
+
+#[test]
+#[should_panic(expected = "the position has changed")]
+fn command_of_the_gap_keeps_its_position() {
+    let (_directory, mut writer, reader) = create_journal();
+    writer.commit_writes(&[convert_to_submission(create_fetched_write("new", 1, 9000, 9))]).unwrap();
+    writer.commit_writes(&create_lost_writes()).unwrap();
+    assert!(format_history(&reader, 0).ends_with("new:1"), "the position has changed");
+}
