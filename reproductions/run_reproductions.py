@@ -32,6 +32,7 @@ VARIANTS = {
     "documented_fleet_change": ["--new-hosts", "--from-up", "--added-aircraft", "--removed-aircraft"],
     "expiring_setpoints_block_fuel_cut": ["--cargo"],
     "late_observers_duplicate_events": ["--lost"],
+    "fetched_commands_lose_position": ["--order"],
     "failed_tools_leave_large_files": ["--restore"],
     "power_cut_after_move_loses_data": ["--tokens", "--before-start"],
     "replaced_host_false_violations": ["--two"],
