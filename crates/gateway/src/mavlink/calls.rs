@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,9 @@ pub struct Frame {
     /// Whether the sender answers pings, and its previous call with this `MAV_CMD` can have timed out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_follow_timeout: bool,
+    /// The result of [`super::link::Link::find_missing_sequences`] at its arrival.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_sequences: Option<NonZeroU32>,
 }
 
 /// A frame, with what only its receiver knows.
@@ -65,6 +69,8 @@ pub struct Reception {
     pub sequence_reset_time: SystemTime,
     pub sequence_wrap_time: SystemTime,
     pub forward_wrap_time: SystemTime,
+    /// The result of [`super::link::Link::find_distant_frame_time`].
+    pub distant_frame_time: SystemTime,
     /// An upper bound, or 0 for a client that does not answer pings.
     pub round_trip_time: Duration,
     /// Whether the sender can't have seen the receiver's own acknowledgement of an equal frame yet.
@@ -72,7 +78,14 @@ pub struct Reception {
     /// The digest and the sequence number of the link's previous command that had this `MAV_CMD` or was a re-arm.
     pub previous_on_link: Option<(u64, u8)>,
     /// For a fuel cut, the sender's previous one with `confirmation` 0 at this receiver. The log omits ignored frames.
-    pub previous_fuel_cut: Option<Frame>,
+    pub previous_fuel_cut: Option<ReceivedFuelCut>,
+}
+
+#[derive(Clone, Copy)]
+pub struct ReceivedFuelCut {
+    pub frame: Frame,
+    /// Of the sender's latest fuel re-arm at the same receiver, if one has followed `frame`.
+    pub rearm_digest: Option<u64>,
 }
 
 impl Reception {

@@ -1,6 +1,8 @@
 use mavlink::dialects::common::MavCmd;
 
 use super::*;
+use crate::mavlink::link::Link;
+use crate::mavlink::transactions::{Caller, Transactions};
 
 const SETPOINT_COMMAND: u16 = MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE as u16;
 
@@ -25,6 +27,7 @@ fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) ->
             rearmed_command: None,
             signature_link_id: None,
             may_follow_timeout: false,
+            missing_sequences: None,
         },
         is_setpoint: true,
         has_confirmation: true,
@@ -34,6 +37,7 @@ fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) ->
         sequence_reset_time: SystemTime::UNIX_EPOCH,
         sequence_wrap_time: SystemTime::UNIX_EPOCH,
         forward_wrap_time: SystemTime::UNIX_EPOCH,
+        distant_frame_time: SystemTime::UNIX_EPOCH,
         round_trip_time: Duration::ZERO,
         precedes_acknowledgement: false,
         previous_on_link: None,
@@ -472,7 +476,8 @@ fn retry_of_a_fuel_cut_that_was_taken_for_a_copy_is_new() {
     let mut log = create_log(&[create_fuel_cut(0, 0, 0)]);
     let [first, retry] = [1000, 2000].map(|time_ms| move_to_new_run(create_fuel_cut(0, 0, time_ms), 1, time_ms as u16));
     assert_eq!(add_frame(&mut log, first), None);
-    let retry = Reception { previous_fuel_cut: Some(first.frame), ..retry };
+    let retry =
+        Reception { previous_fuel_cut: Some(ReceivedFuelCut { frame: first.frame, rearm_digest: None }), ..retry };
     assert_eq!(add_frame(&mut log, retry), Some((2000, Role::Original)));
 }
 
@@ -549,6 +554,115 @@ fn retry_of_a_third_fuel_cut_is_new_at_a_replica_that_received_no_copies() {
     let mut log = create_log(&calls.map(|call| move_to_new_run(call, 0, call.frame.id as u16)));
     let [first, retry] = [2000, 3000].map(|time_ms| move_to_new_run(create_fuel_cut(0, 0, time_ms), 1, time_ms as u16));
     assert_eq!(add_frame(&mut log, first), None);
-    let retry = Reception { previous_fuel_cut: Some(first.frame), ..retry };
+    let retry =
+        Reception { previous_fuel_cut: Some(ReceivedFuelCut { frame: first.frame, rearm_digest: None }), ..retry };
     assert_eq!(add_frame(&mut log, retry), Some((3000, Role::Original)));
+}
+
+/// Passes heartbeats with `earlier_sequences` and then the frame through `link`, and adds its observations as the port does.
+fn receive_on_link(
+    link: &mut Option<Link>,
+    earlier_sequences: impl IntoIterator<Item = u8>,
+    reception: Reception,
+) -> Reception {
+    let Frame { sequence, command, digest, arrival_time, .. } = reception.frame;
+    let heartbeats =
+        earlier_sequences.into_iter().map(|sequence| (sequence, None, arrival_time - Duration::from_millis(1)));
+    for (sequence, content, time) in heartbeats.chain([(sequence, Some((command, digest)), arrival_time)]) {
+        link.get_or_insert_with(|| Link::new(sequence, time)).add_frame(sequence, content, time);
+    }
+    let link = link.as_ref().unwrap();
+    Reception {
+        frame: Frame { missing_sequences: link.find_missing_sequences(sequence, arrival_time), ..reception.frame },
+        link_start_time: link.start_time,
+        sequence_reset_time: link.sequence_reset_time,
+        sequence_wrap_time: link.sequence_wrap_time,
+        forward_wrap_time: link.forward_wrap_time,
+        distant_frame_time: link.find_distant_frame_time(sequence),
+        ..reception
+    }
+}
+
+#[test]
+fn setpoint_that_a_later_one_has_skipped_is_no_new_call() {
+    for (name, first_heartbeats, delayed_sequence, later_heartbeats) in [
+        ("the first frame", vec![], 0, vec![]),
+        ("a client that was already running", vec![100], 101, vec![]),
+        ("a late duplicate", vec![0, 1, 2], 3, vec![1]),
+        ("50 later frames", vec![0, 1, 2], 3, (5..55).collect()),
+    ] {
+        let link = &mut None;
+        let mut log =
+            create_log(&[receive_on_link(link, first_heartbeats, create_setpoint(3300, delayed_sequence + 1, 0, 100))]);
+        let delayed = receive_on_link(link, later_heartbeats, create_setpoint(3200, delayed_sequence, 0, 1000));
+        assert_eq!(add_frame(&mut log, delayed), Some((1000, Role::Untraceable)), "{name}");
+    }
+}
+
+#[test]
+fn setpoint_that_a_repeated_value_has_overtaken_is_no_new_call() {
+    let link = &mut None;
+    let setpoints = [create_setpoint(3300, 0, 0, 0), create_setpoint(3300, 2, 0, 600)];
+    let mut log = create_log(&setpoints.map(|setpoint| receive_on_link(link, [], setpoint)));
+    assert_eq!(log.entries[1].call.role, Role::Acknowledged);
+    let delayed = receive_on_link(link, [], create_setpoint(3200, 1, 0, 1200));
+    assert_eq!(add_frame(&mut log, delayed), Some((1200, Role::Untraceable)));
+}
+
+#[test]
+fn setpoint_is_overtaken_by_another_mav_cmd_only_for_the_same_action() {
+    for (command, expected) in
+        [(MavCmd::MAV_CMD_DO_REPOSITION, Role::Untraceable), (MavCmd::MAV_CMD_CONDITION_YAW, Role::Original)]
+    {
+        let link = &mut None;
+        let later = Reception { is_setpoint: true, ..create_action(command, 2, 100) };
+        let mut log = create_log(&[receive_on_link(link, [0], later)]);
+        let delayed = receive_on_link(link, [], create_setpoint(3200, 1, 0, 1000));
+        assert_eq!(add_frame(&mut log, delayed), Some((1000, expected)), "{command:?}");
+    }
+}
+
+#[test]
+fn lower_sequence_number_at_another_replica_is_old_only_if_the_first_link_missed_it() {
+    for (heartbeat_count, expected) in [(5, None), (6, Some((400, Role::Original)))] {
+        let mut log = create_log(&[receive_on_link(&mut None, 0..heartbeat_count, create_setpoint(3200, 6, 0, 100))]);
+        let setpoint = receive_on_link(&mut None, 0..5, move_to_other_replica(create_setpoint(3100, 5, 0, 400)));
+        assert_eq!(add_frame(&mut log, setpoint), expected, "heartbeat_count {heartbeat_count}");
+    }
+}
+
+#[test]
+fn gaps_of_a_shared_counter_reject_no_setpoint_of_a_later_cycle() {
+    for aircraft_count in 1..=255 {
+        let (mut log, mut link) = (CallLog::default(), None);
+        for index in 0..300 {
+            let setpoint = create_setpoint(index, (index * aircraft_count) as u8, 0, 10 * index);
+            let verdict = log.add_frame(&receive_on_link(&mut link, [], setpoint), setpoint.frame.arrival_time);
+            let is_new = matches!(verdict, Verdict::Handle(CallReference { role: Role::Original, .. }));
+            assert!(is_new, "aircraft_count {aircraft_count}, index {index}: {verdict:?}");
+        }
+    }
+}
+
+#[test]
+fn fuel_cut_that_follows_a_superseded_rearm_is_a_copy_and_its_retry_is_new() {
+    let create_run = |index: u64, receiver_id, time_ms| {
+        let mut rearm = create_rearm(MavCmd::MAV_CMD_USER_1, 0, time_ms);
+        rearm.frame.digest += index;
+        let reception = if index.is_multiple_of(2) { create_fuel_cut(0, 0, time_ms) } else { rearm };
+        move_to_new_run(reception, receiver_id, time_ms as u16)
+    };
+    // Even indexes are fuel cuts, and 3 is the latest re-arm.
+    for (indexes, expected) in [(&[0, 1, 2][..], false), (&[0, 1, 2, 4], true), (&[4, 3, 4], true)] {
+        let mut log = create_log(&[0, 1, 2, 3].map(|index| create_run(index, 0, 500 * index)));
+        let (mut transactions, mut last_call) = (Transactions::default(), None);
+        for (&index, time_ms) in indexes.iter().zip((2000..).step_by(500)) {
+            let reception = create_run(index, 1, time_ms);
+            let Frame { address, command, .. } = reception.frame;
+            let caller = Caller { address, system_id: 255, component_id: 0, command };
+            let previous_fuel_cut = transactions.replace_fuel_cut(caller, reception.frame);
+            last_call = add_frame(&mut log, Reception { previous_fuel_cut, ..reception });
+        }
+        assert_eq!(last_call.map(|(_, role)| role), expected.then_some(Role::Original), "{indexes:?}");
+    }
 }

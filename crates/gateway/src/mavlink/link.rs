@@ -1,6 +1,7 @@
 //! What a port has observed of one client address.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::time::{Duration, SystemTime};
 
 use mavlink::dialects::common::MavCmd;
@@ -13,6 +14,7 @@ const MAX_FIRST_SEQUENCE: u8 = 3;
 /// Longer than a call of MAVSDK.
 const HISTORY_DURATION: Duration = Duration::from_secs(5);
 const MAX_HISTORY_LENGTH: usize = 32;
+const MAX_ARRIVAL_COUNT: usize = 2 * MAX_HISTORY_LENGTH;
 
 /// The number of a frame's `MAV_CMD`, and its digest.
 pub type Content = (u16, u64);
@@ -23,6 +25,12 @@ struct Observation {
     missing_count: u8,
     sequence: u8,
     content: Option<Content>,
+}
+
+impl Observation {
+    fn has_skipped(&self, sequence: u8) -> bool {
+        (1..=self.missing_count).contains(&self.sequence.wrapping_sub(sequence))
+    }
 }
 
 pub struct Link {
@@ -78,29 +86,56 @@ impl Link {
             missing_count != distance && (!may_be_delayed || self.count_missing_frames(time) > MAX_HISTORY_LENGTH);
         if sequence <= missing_count || may_skip_cycle {
             self.sequence_wrap_time = time;
-            let may_be_duplicate = self
-                .arrivals
-                .iter()
-                .any(|&(other, arrival_time)| other == sequence && is_within(arrival_time, time, HISTORY_DURATION));
+            let may_be_duplicate = self.has_received(sequence, time);
             if !self.arrivals.is_empty() && (missing_count == distance || !(may_be_delayed || may_be_duplicate)) {
                 self.forward_wrap_time = time;
             }
         }
         self.arrivals.push_front((sequence, time));
-        self.arrivals.truncate(2 * MAX_HISTORY_LENGTH);
+        self.arrivals.truncate(MAX_ARRIVAL_COUNT);
         if missing_count > 0 || content.is_some() {
             self.history.push_front(Observation { time, missing_count, sequence, content });
             self.history.truncate(MAX_HISTORY_LENGTH);
         }
     }
 
-    fn iter_recent(&self, now: SystemTime) -> impl Iterator<Item = &Observation> {
+    fn iter_recent(&self, now: SystemTime) -> impl Iterator<Item = &Observation> + Clone {
         self.history.iter().filter(move |observation| is_within(observation.time, now, HISTORY_DURATION))
     }
 
     /// Returns whether a recent frame has skipped `sequence`.
     fn has_gap_at(&self, sequence: u8, now: SystemTime) -> bool {
-        self.iter_recent(now).any(|later| (1..=later.missing_count).contains(&later.sequence.wrapping_sub(sequence)))
+        self.iter_recent(now).any(|later| later.has_skipped(sequence))
+    }
+
+    fn has_received(&self, sequence: u8, now: SystemTime) -> bool {
+        self.arrivals.iter().any(|&(other, time)| other == sequence && is_within(time, now, HISTORY_DURATION))
+    }
+
+    /// Returns a mask whose bit N is set if the frame with the number `sequence` - 1 - N was skipped and can still arrive.
+    /// Returns `None` if so many are missing that the client can have sent them to other aircraft.
+    pub fn find_missing_sequences(&self, sequence: u8, now: SystemTime) -> Option<NonZeroU32> {
+        // The numbers below the first frame of a client that was already running are no gap.
+        let gaps = self.iter_recent(now).filter(|observation| {
+            observation.time > self.first_arrival_time || observation.missing_count <= MAX_FIRST_SEQUENCE
+        });
+        let is_missing = |bit_index: &u8| {
+            let earlier = sequence.wrapping_sub(bit_index + 1);
+            gaps.clone().any(|gap| gap.has_skipped(earlier)) && !self.has_received(earlier, now)
+        };
+        let missing_count: usize = gaps.clone().map(|gap| usize::from(gap.missing_count)).sum();
+        let mask = (0..u32::BITS as u8).filter(is_missing).map(|bit_index| 1 << bit_index).sum();
+        NonZeroU32::new(mask).filter(|_| missing_count <= MAX_HISTORY_LENGTH)
+    }
+
+    /// Returns the latest arrival of a frame that is a quarter of a cycle from `sequence`, by its number or by the count of
+    /// frames, or the Unix epoch. A frame from before that time can belong to an earlier cycle of the counter.
+    pub fn find_distant_frame_time(&self, sequence: u8) -> SystemTime {
+        let distant_time = self.arrivals.iter().zip(1..).find_map(|(&(other, time), frame_count)| {
+            let distance = other.wrapping_sub(sequence).min(sequence.wrapping_sub(other));
+            (usize::from(distance).max(frame_count) >= MAX_ARRIVAL_COUNT).then_some(time)
+        });
+        distant_time.unwrap_or(SystemTime::UNIX_EPOCH)
     }
 
     /// Returns how many of the client's recent frames the port has not received.

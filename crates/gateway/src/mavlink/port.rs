@@ -181,7 +181,8 @@ impl Port {
         let may_follow_timeout = !round_trip_time.is_zero() && link.may_follow_timeout((command, digest), time);
         let previous_on_link = link.find_previous_command(command, time);
         let (sequence_reset_time, sequence_wrap_time) = (link.sequence_reset_time, link.sequence_wrap_time);
-        let forward_wrap_time = link.forward_wrap_time;
+        let (forward_wrap_time, distant_frame_time) = (link.forward_wrap_time, link.find_distant_frame_time(sequence));
+        let missing_sequences = link.find_missing_sequences(sequence, time);
         drop(link);
         let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
         // A second acknowledgement would put the client one behind for good. If the first is lost, it retransmits.
@@ -211,6 +212,7 @@ impl Port {
             rearmed_command: request.ok().and_then(Request::get_rearmed_command),
             signature_link_id,
             may_follow_timeout,
+            missing_sequences,
         };
         let is_setpoint = matches!(request, Ok(Request::Setpoint { .. }));
         let reception = Reception {
@@ -223,6 +225,7 @@ impl Port {
             sequence_reset_time,
             sequence_wrap_time,
             forward_wrap_time,
+            distant_frame_time,
             round_trip_time,
             precedes_acknowledgement,
             previous_on_link,

@@ -21,6 +21,7 @@ use super::calls::{
     Acknowledgement, COPY_WINDOW, CallLog, CallReference, DUPLICATE_WINDOW, Entry, Frame, RETENTION, Reception, Role,
     is_within,
 };
+use super::request::is_altitude_command;
 
 /// How long a client may retransmit a call whose frames were evicted: the longest wait for an outcome, and 5 s more.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -75,6 +76,23 @@ impl Frame {
     fn is_duplicate_of(&self, logged: &Self) -> bool {
         let get_content = |frame: &Self| (frame.digest, frame.sequence, frame.confirmation);
         get_content(self) == get_content(logged) && self.is_in_window_of(logged) && !self.is_signed_after(logged)
+    }
+}
+
+impl Reception {
+    /// Returns whether this is an unsigned setpoint that would undo `logged`, and has a number that `logged` has skipped.
+    fn fills_gap_before(&self, logged: &Frame) -> bool {
+        let frame = &self.frame;
+        let has_same_action =
+            frame.command == logged.command || [frame.command, logged.command].into_iter().all(is_altitude_command);
+        self.is_setpoint
+            && self.signature_timestamp.is_none()
+            && has_same_action
+            && frame.digest != logged.digest
+            && !frame.is_from_other_run(logged)
+            && self.distant_frame_time <= logged.arrival_time
+            && frame.is_overtaken_by(logged)
+            && logged.missing_sequences.is_some_and(|mask| mask.get() >> (logged.get_distance_from(frame) - 1) & 1 == 1)
     }
 }
 
@@ -272,6 +290,17 @@ impl<'a> EqualCall<'a> {
         }
     }
 
+    /// Returns whether the receiver's last fuel re-arm is that of an attempt before the armed one. Its link is then behind the
+    /// log, and the next cut on it is that attempt's. A retry follows a cut, so this never applies to one.
+    fn follows_superseded_rearm(&self, reception: &Reception) -> bool {
+        let Some(digest) = reception.previous_fuel_cut.and_then(|cut| cut.rearm_digest) else { return false };
+        let is_equal_rearm = |entry: &Entry| entry.frame.digest == digest;
+        let mut earlier_entries = self.log.entries.iter().take_while(|entry| entry.call.id != self.entries[0].call.id);
+        earlier_entries.any(is_equal_rearm)
+            && !self.successors.is_empty()
+            && !self.successors.iter().copied().any(is_equal_rearm)
+    }
+
     /// A fuel cut must not wait for the window. It is new at a replica that took the re-arm, or has received a cut since.
     fn is_next_fuel_cut(&self, reception: &Reception) -> bool {
         let (frame, successor) = (&reception.frame, self.successors.last());
@@ -295,7 +324,7 @@ impl<'a> EqualCall<'a> {
         let logged_time = successor.map_or(logged_time, |rearm| {
             logged_time.max(rearm.acknowledgement.map_or(rearm.frame.arrival_time, |sent| sent.time))
         });
-        let is_second_copy = reception.previous_fuel_cut.is_some_and(|previous| {
+        let is_second_copy = reception.previous_fuel_cut.map(|cut| cut.frame).is_some_and(|previous| {
             let is_link_duplicate = (previous.address, previous.sequence) == (frame.address, frame.sequence)
                 && is_within(previous.arrival_time, frame.arrival_time, COPY_WINDOW);
             let is_retry = previous.sequence == frame.sequence
@@ -390,7 +419,11 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
             || (!is_next_run && precedes(time, send_delay + link_delay.max(round_trip_time)))
     });
     let has_crossed = has_crossed && !call.is_separated_from(reception, &previous.frame);
-    if !has_crossed && frame.is_fuel_cut() && call.is_next_fuel_cut(reception) {
+    if !has_crossed
+        && frame.is_fuel_cut()
+        && call.is_next_fuel_cut(reception)
+        && !call.follows_superseded_rearm(reception)
+    {
         return start_call(log, reception, now);
     }
     if !has_crossed && !call.may_include(reception) {
@@ -449,7 +482,8 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
     let is_comparable = |entry: &&Entry| entry.call.role != Role::Untraceable || frame.is_overtaken_by(&entry.frame);
     let successors = log.entries.iter().filter(|entry| entry.is_successor_of(&frame));
     let successor = successors.filter(is_comparable).rfind(is_decisive);
-    match successor.filter(|successor| frame.is_overtaken_by(&successor.frame)) {
+    let successor = successor.filter(|successor| frame.is_overtaken_by(&successor.frame));
+    match successor.or_else(|| log.entries.iter().rfind(|entry| reception.fills_gap_before(&entry.frame))) {
         Some(successor) if !needs_acknowledgement(reception, successor) => None,
         Some(_) => create_entry(Role::Untraceable),
         None => create_entry(Role::Original),

@@ -64,6 +64,10 @@ pub fn is_setpoint_command(number: u16) -> bool {
     PARAMETER_COUNTS[..SETPOINT_COMMAND_COUNT].iter().any(|&(command, _)| command as u16 == number)
 }
 
+pub fn is_altitude_command(number: u16) -> bool {
+    [MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE as u16, MavCmd::MAV_CMD_DO_REPOSITION as u16].contains(&number)
+}
+
 /// `action_index` is an index of `CommandAction::NON_REPEATABLE`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {

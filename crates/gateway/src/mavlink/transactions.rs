@@ -6,9 +6,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
-use mavlink::dialects::common::MavResult;
+use mavlink::dialects::common::{MavCmd, MavResult};
 
-use super::calls::Frame;
+use super::calls::{Frame, ReceivedFuelCut};
 use super::request::is_setpoint_command;
 use super::socket::read_common_time;
 
@@ -74,7 +74,7 @@ pub struct Transactions {
     /// The latest, newest first.
     acknowledged: VecDeque<SentAcknowledgement>,
     /// Each sender's latest fuel cut with `confirmation` 0, newest first.
-    fuel_cuts: VecDeque<(Caller, Frame)>,
+    fuel_cuts: VecDeque<(Caller, ReceivedFuelCut)>,
     last_number: u64,
 }
 
@@ -98,17 +98,21 @@ impl Transactions {
         latest.filter(|sent| (time..=read_common_time()).contains(&sent.time))
     }
 
-    /// Stores `frame` if it is an unmarked fuel cut, and then returns its sender's previous one.
-    pub fn replace_fuel_cut(&mut self, caller: Caller, frame: Frame) -> Option<Frame> {
+    /// Stores `frame` if it is an unmarked fuel cut, and then returns its sender's previous one. A fuel re-arm is stored with
+    /// the cut that it follows.
+    pub fn replace_fuel_cut(&mut self, caller: Caller, frame: Frame) -> Option<ReceivedFuelCut> {
+        let get_sender = |caller: Caller| (caller.system_id, caller.component_id);
+        let index = self.fuel_cuts.iter().position(|&(other, _)| get_sender(other) == get_sender(caller));
+        if let Some(index) = index.filter(|_| frame.rearmed_command == Some(MavCmd::MAV_CMD_USER_1 as u16)) {
+            self.fuel_cuts[index].1.rearm_digest = Some(frame.digest);
+        }
         if !frame.is_unmarked_fuel_cut() {
             return None;
         }
-        let get_sender = |caller: Caller| (caller.system_id, caller.component_id);
-        let index = self.fuel_cuts.iter().position(|&(other, _)| get_sender(other) == get_sender(caller));
         let previous = index.and_then(|index| self.fuel_cuts.remove(index));
-        self.fuel_cuts.push_front((caller, frame));
+        self.fuel_cuts.push_front((caller, ReceivedFuelCut { frame, rearm_digest: None }));
         self.fuel_cuts.truncate(MAX_FUEL_CUT_SENDER_COUNT);
-        previous.map(|(_, frame)| frame)
+        previous.map(|(_, cut)| cut)
     }
 
     /// Returns the number by which the transaction is finished, or `None` if the table is full.
@@ -167,8 +171,6 @@ impl Transactions {
 
 #[cfg(test)]
 mod tests {
-    use mavlink::dialects::common::MavCmd;
-
     use super::*;
 
     const ACCEPTED: MavResult = MavResult::MAV_RESULT_ACCEPTED;

@@ -76,7 +76,7 @@ impl Simulation {
         let is_like_first_frame = match call.request {
             FUEL_CUT => {
                 call.history.is_reordered
-                    || reception.previous_fuel_cut.is_some_and(|cut| self.journal.is_after_fuel_rearm(&cut))
+                    || reception.previous_fuel_cut.is_some_and(|cut| self.journal.is_after_fuel_rearm(&cut.frame))
             } // U3
             _ => may_be_next_run && was_window_open, // U2
         };

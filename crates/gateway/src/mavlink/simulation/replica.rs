@@ -186,6 +186,7 @@ impl Simulation {
             rearmed_command: if let Request::Rearm(command, _) = request { Some(command as u16) } else { None },
             signature_link_id: signature_timestamp.map(|_| 0),
             may_follow_timeout,
+            missing_sequences: link.find_missing_sequences(sequence, time),
         };
         let reception = Reception {
             frame,
@@ -197,6 +198,7 @@ impl Simulation {
             sequence_reset_time: link.sequence_reset_time,
             sequence_wrap_time: link.sequence_wrap_time,
             forward_wrap_time: link.forward_wrap_time,
+            distant_frame_time: link.find_distant_frame_time(sequence),
             round_trip_time,
             precedes_acknowledgement,
             previous_on_link: link.find_previous_command(command, time),
@@ -276,11 +278,15 @@ impl Simulation {
         }
     }
 
-    /// Returns whether the frame is an unsigned fuel cut from before the re-arm, and its replica had another within 5 s.
+    /// Returns whether the frame is an unsigned fuel cut from before the re-arm, and its replica had another within 5 s, with no
+    /// superseded re-arm between the two.
     fn record_stale_cut(&mut self, task: &Task) -> bool {
         let attempts = self.journal.attempts.get(&(MavCmd::MAV_CMD_USER_1 as u16));
         let stale_cut_ms = &mut self.replicas[task.reception.frame.receiver_id as usize].stale_cut_ms;
-        task.request == Request::Action(MavCmd::MAV_CMD_USER_1)
+        if let Request::Rearm(MavCmd::MAV_CMD_USER_1, rearm_count) = task.request {
+            stale_cut_ms.take_if(|_| attempts.is_some_and(|attempts| rearm_count < attempts.rearm_count));
+        }
+        task.reception.frame.is_unmarked_fuel_cut()
             && !self.settings.is_signed
             && attempts.is_some_and(|attempts| task.call_index < attempts.rearm_call_index)
             && stale_cut_ms.replace(self.now_ms).is_some_and(|time_ms| self.now_ms < time_ms + 5000)
