@@ -234,6 +234,26 @@ def test_fuel_cut_does_not_wait_for_a_setpoint_to_the_whole_fleet(fleet, page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_fuel_cut_does_not_wait_for_unanswered_requests_of_other_aircraft(fleet, page):
+    template = fleet.send_request("aircraft")["aircraft"][0]
+    statuses, held_routes = [template | {"number": number} for number in range(4)], []
+    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": statuses}))
+    page.route("**/v1/aircraft/{1,2,3}/commands", lambda route: held_routes.append(route))
+    page.goto(f"{fleet.url}/#/?search=1-3")
+    page.evaluate("AbortSignal.timeout = () => undefined")
+    page.get_by_text("Send a setpoint to 0 selected aircraft").click()
+    expect(page.get_by_label("Select aircraft 3")).to_be_attached()
+    page.get_by_role("button", name="Select matches").click()
+    enter_text(page, "Heading (°)", "95")
+    page.get_by_role("button", name="Send", exact=True).click()
+    wait_until(lambda: page.wait_for_timeout(20) or len(held_routes) == 3, "3 requests")
+    open_aircraft(page, fleet.url)
+    send_hazard(page, CUT)
+    expect(get_badges(page)).to_have_text(["executed"])
+    assert len(held_routes) == 3
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_p3_later_setpoint_waits_for_the_successor_of_a_retried_fuel_cut(gateway, page):
     first_id = page.locator("#next-id").inner_text()
     gateway.states[first_id] = "queued"

@@ -12,7 +12,7 @@ Steps: one pymavlink socket encodes frames in order, and the link delivers some 
 --replicas uses three replicas, and --signed signs the frames. With --control no frame is delayed.
 
 Promise: mavlink.md, "A setpoint that a later one from its address has overtaken doesn't execute."
-See journal/bug-406-mavlink-overtaken-setpoint-executes.md for the variants that still fail.
+See journal/bug-406-mavlink-overtaken-setpoint-executes.md for --loss, which still fails.
 """
 
 import math

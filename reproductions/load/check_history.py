@@ -21,6 +21,11 @@ FINAL_STATES = {"executed", "refused", "lost", "failed"}
 SETPOINT_FIELDS = {"set-altitude": "altitude_m", "set-heading": "heading_deg", "set-airspeed": "airspeed_m_s"}
 INITIAL_SETPOINTS = dict(altitude_m=3000.0, heading_deg=90.0, airspeed_m_s=150.0)
 FRAME_S = 0.02
+# `pause_process` and `slow_disk_process` can end with SIGKILL.
+STOPPING_FAULT_KINDS = {
+    "kill_process", "pause_process", "slow_disk_process", "kill_host", "stop_host", "cut_and_kill_host",
+    "restart_group",
+}  # fmt: skip
 
 
 def to_float32(value: float | None) -> float | None:
@@ -247,6 +252,11 @@ class Checker:
             if command["state"] == "executed":
                 self.judge("B3 a setpoint has its frame", command["executed_frame"] or command["value"] is None, text)
                 self.judge(
+                    "B3 only a stop of the airframe loses a frame",
+                    command["executed_frame"] or self.has_airframe_stop(command),
+                    text,
+                )
+                self.judge(
                     "B3 execution within 5 frames of the binding",
                     0 <= get_earliest_frame(command) - command["bound_frame"] <= 5,
                     text,
@@ -316,6 +326,21 @@ class Checker:
                 fault["name"].startswith(("actuator", "airframe"))
                 if "name" in fault
                 else fault["host"] not in self.options["gateway_hosts"] or "peers" in fault
+            )
+            for fault in self.entries["fault"]
+        )
+
+    def has_airframe_stop(self, command: Json) -> bool:
+        """Returns whether a fault has ended an airframe's process between the command's acceptance and its outcome."""
+        start_s, end_s = (command["stages"][index]["time_unix_us"] / 1e6 for index in (0, -1))
+        return any(
+            fault["start_time"] < end_s
+            and fault["time"] > start_s
+            and fault["kind"] in STOPPING_FAULT_KINDS
+            and (
+                fault["name"] == "airframe"
+                if "name" in fault
+                else set(fault.get("hosts", [fault["host"]])) & set(self.options["airframe_hosts"])
             )
             for fault in self.entries["fault"]
         )

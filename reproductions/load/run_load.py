@@ -604,6 +604,7 @@ def main() -> None:
             "options",
             **{key: str(value) if isinstance(value, Path) else value for key, value in vars(options).items()},
             gateway_hosts=fleet.gateway_hosts,
+            airframe_hosts=fleet.airframe_hosts or fleet.onboard_hosts or fleet.hosts,
         )
         if options.ground_delay_s:
             fleet.delay_ground_link(options.ground_delay_s, options.ground_jitter_s, options.ground_duplication)

@@ -145,13 +145,13 @@ export function createSubmissionStore(operator, handleChange, signal) {
     if (!persisted) unsentStorage.storeValue(submissions.filter(isUnsent).map(({ request }) => request.id));
   }
 
-  /** A fuel cut, and any command that it waits behind, must not wait for a setpoint to the whole fleet.
+  /** A fuel cut takes no slot, since unanswered requests can hold all of them. Any command that it waits behind must not
+   * wait for a setpoint to the whole fleet.
    * @template T @param {Submission} submission @param {boolean} isDelivery @param {() => Promise<T>} runTask */
-  function runLimited({ aircraft }, isDelivery, runTask) {
+  function runLimited({ aircraft, request }, isDelivery, runTask) {
     const getPriority = () => 2 * Number(urgentAircraft.has(aircraft)) + Number(isDelivery);
-    return limitTask(getPriority, () =>
-      signal.aborted ? /** @type {Promise<T>} */ (new Promise(() => {})) : runTask(),
-    );
+    const runUnlessAborted = () => (signal.aborted ? /** @type {Promise<T>} */ (new Promise(() => {})) : runTask());
+    return isDelivery && request.action === FUEL_CUT ? runUnlessAborted() : limitTask(getPriority, runUnlessAborted);
   }
 
   /** A full storage must stop no command, so the oldest final outcomes are then kept only in memory. */

@@ -6,7 +6,7 @@
 //! latest frames, and a replica adds a frame there before it acts on it, and an acknowledgement before it sends it.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::time::{Duration, SystemTime};
 
@@ -122,6 +122,12 @@ pub struct CallReference {
     pub id: u64,
     pub issue_time: SystemTime,
     pub role: Role,
+    /// Whether its first frame has a `confirmation` above 0.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub starts_with_retransmission: bool,
+    /// Unless it is a setpoint: the index of the replica that received its first frame, and that frame's source.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_link: Option<(u32, IpAddr)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -666,3 +666,24 @@ fn fuel_cut_that_follows_a_superseded_rearm_is_a_copy_and_its_retry_is_new() {
         assert_eq!(last_call.map(|(_, role)| role), expected.then_some(Role::Original), "{indexes:?}");
     }
 }
+
+#[test]
+fn setpoint_is_new_after_almost_a_cycle_of_other_frames() {
+    let link = &mut None;
+    let mut log = create_log(&[receive_on_link(link, 0..5, create_setpoint(3100, 5, 0, 100))]);
+    let setpoint = receive_on_link(link, 6..240, create_setpoint(3200, 240, 0, 4000));
+    assert_eq!(add_frame(&mut log, setpoint), Some((4000, Role::Original)));
+}
+
+#[test]
+fn copy_with_its_own_signature_is_ignored_unless_it_can_be_of_a_next_run() {
+    for (link_start_ms, expected) in [(50, None), (300, Some((100, Role::Acknowledged)))] {
+        let sign_frame = |mut reception: Reception| {
+            (reception.signature_timestamp, reception.frame.signature_link_id) = (Some(reception.frame.id), Some(0));
+            reception
+        };
+        let mut log = create_log(&[sign_frame(create_setpoint(3100, 1, 0, 100))]);
+        let copy = sign_frame(move_to_other_replica(create_setpoint(3100, 1, 0, 300)));
+        assert_eq!(add_frame(&mut log, Reception { link_start_time: create_time(link_start_ms), ..copy }), expected);
+    }
+}

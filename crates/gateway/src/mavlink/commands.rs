@@ -1,5 +1,6 @@
 //! Turns one aircraft's requests into the gateway's commands, and their outcomes into replies.
 
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use gerrow_protocol::uplink::DEFAULT_TTL_MS;
@@ -103,7 +104,7 @@ impl Commander {
 
     /// Every frame of the call names one command, with the issue time of the first.
     async fn start_setpoint(&self, call: &Call, action: CommandAction, value: f32) -> Result<Progress, ApiError> {
-        let CallReference { id: call_id, role, .. } = call.reference;
+        let CallReference { id: call_id, role, starts_with_retransmission, .. } = call.reference;
         let id: CommandId = format!("mavlink-{}-{action}-{call_id:016x}", self.aircraft).parse()?;
         let mut stored = None;
         if role != Role::Original || call.frame.confirmation > 0 {
@@ -117,7 +118,10 @@ impl Commander {
             _ if role == Role::Untraceable => true,
             // It may repeat an equal call whose first frame was lost, and for that the old result would be wrong.
             Some(command) => role != Role::Original && self.find_later_command(command, action).await?.is_some(),
-            None => call.frame.confirmation > 0 && self.has_recovered_setpoint(call, action, value).await?,
+            None => {
+                (call.frame.confirmation > 0 || starts_with_retransmission)
+                    && self.has_recovered_setpoint(call, action, value).await?
+            }
         };
         // The first frame is still waiting for its result.
         if is_superseded && role == Role::Pending && stored.as_ref().is_some_and(|command| !command.has_outcome()) {
@@ -133,16 +137,16 @@ impl Commander {
     }
 
     /// Returns whether the sender has recently set `value`, in a call that the log lacks: one that was lost with the
-    /// journal, was evicted, or precedes an upgrade from a release without the log.
+    /// journal, was evicted, or precedes an upgrade from a release without the log. All frames of a call get one result.
     async fn has_recovered_setpoint(&self, call: &Call, action: CommandAction, value: f32) -> Result<bool, ApiError> {
         let (aircraft, limit) = (Some(self.aircraft), Some(MAX_PAGE_ROWS));
         let query = HistoryQuery { aircraft, action: Some(action), limit, ..Default::default() };
         let name_prefix = format!("mavlink:{}@", call.caller.format_sender());
         let is_original = |command: &Command| {
-            (command.is_fetched || call.reference.role == Role::Original)
+            (command.is_fetched || call.reference.starts_with_retransmission)
                 && command.value == Some(value)
                 && command.operator.as_ref().is_some_and(|name| name.starts_with(&name_prefix))
-                && is_within(get_acceptance_time(command), call.frame.arrival_time, RETENTION)
+                && is_within(get_acceptance_time(command), call.reference.issue_time, RETENTION)
         };
         Ok(self.gateway.search_history(query).await?.commands.iter().any(is_original))
     }
@@ -175,7 +179,7 @@ impl Commander {
             return Err(ApiError::Invalid(format_denial(cause)));
         }
         let text_suffix = if is_retry { format!("; retry; {advice}") } else { String::new() };
-        if command.operator == Some(create_operator(call).name) {
+        if is_own_command(call, &command) {
             return Ok(Progress::Submitted { id, text_suffix });
         }
         let denial =
@@ -212,7 +216,14 @@ impl Commander {
             // P2: a gateway that has lost its disk derives the ID of an old attempt again, so only a random one is new.
             is_new_id: value.is_some() && call.reference.role == Role::Original,
         };
-        self.gateway.submit_command(self.aircraft, &request, &create_operator(call), SlotPolicy::Reject).await
+        self.gateway
+            .submit_command(
+                self.aircraft,
+                &request,
+                &create_operator(call.caller, call.caller.address.ip()),
+                SlotPolicy::Reject,
+            )
+            .await
     }
 
     /// Returns why the execution of `command` does not answer a repeat, which then must not get `ACCEPTED`.
@@ -291,7 +302,14 @@ fn reject_retransmission(cause: &str) -> Progress {
     Progress::Finished(Reply::new(MavResult::MAV_RESULT_TEMPORARILY_REJECTED, text))
 }
 
-fn create_operator(Call { caller, .. }: &Call) -> Operator {
-    let name = format!("mavlink:{}@{}", caller.format_sender(), caller.address.ip());
+/// A client's links to two replicas can have different IP addresses. Two addresses at one replica are two clients.
+fn is_own_command(Call { caller, frame, reference }: &Call, command: &Command) -> bool {
+    let other_link = reference.first_link.filter(|&(receiver_id, _)| receiver_id != frame.receiver_id);
+    let mut addresses = other_link.map(|(_, address)| address).into_iter().chain([caller.address.ip()]);
+    addresses.any(|address| command.operator == Some(create_operator(*caller, address).name))
+}
+
+fn create_operator(caller: Caller, address: IpAddr) -> Operator {
+    let name = format!("mavlink:{}@{address}", caller.format_sender());
     Operator { name, rights: Rights::Hazardous }
 }

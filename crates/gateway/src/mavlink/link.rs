@@ -79,7 +79,7 @@ impl Link {
             self.sequence_reset_time = time;
         }
         // A frame that goes back a little was reordered or duplicated.
-        let missing_count = if usize::from(u8::MAX - distance) < MAX_HISTORY_LENGTH { 0 } else { distance };
+        let missing_count = if usize::from(u8::MAX - distance) <= MAX_HISTORY_LENGTH { 0 } else { distance };
         // A restart or a shared counter can also skip almost a whole cycle, but only a delayed frame has left a gap.
         let may_be_delayed = distance == u8::MAX || self.has_gap_at(sequence, time);
         let may_skip_cycle =

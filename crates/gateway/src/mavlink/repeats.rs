@@ -73,9 +73,13 @@ impl Frame {
         !self.is_ahead_of(logged) && self.sequence != logged.sequence && self.is_in_window_of(logged)
     }
 
-    fn is_duplicate_of(&self, logged: &Self) -> bool {
+    fn equals_without_signature(&self, logged: &Self) -> bool {
         let get_content = |frame: &Self| (frame.digest, frame.sequence, frame.confirmation);
-        get_content(self) == get_content(logged) && self.is_in_window_of(logged) && !self.is_signed_after(logged)
+        get_content(self) == get_content(logged) && self.is_in_window_of(logged)
+    }
+
+    fn is_duplicate_of(&self, logged: &Self) -> bool {
+        self.equals_without_signature(logged) && !self.is_signed_after(logged)
     }
 }
 
@@ -362,7 +366,14 @@ impl<'a> EqualCall<'a> {
         let is_passed = self.is_separated_from(reception, &self.get_last_entry().frame);
         let mut successors = self.successors.iter().copied().filter(is_recent);
         let successor = successors.rfind(|entry| !is_passed && !frame.is_ahead_of(&entry.frame));
-        self.duplicate.or(successor).or(self.entries.iter().copied().find(|entry| frame.is_overtaken_by(&entry.frame)))
+        let overtaking = self.entries.iter().copied().find(|entry| frame.is_overtaken_by(&entry.frame));
+        // A copy can have its own signature. On a link that is older than the original, it is no next run's frame.
+        let original = self.entries.iter().copied().rfind(|entry| {
+            frame.equals_without_signature(&entry.frame)
+                && frame.receiver_id != entry.frame.receiver_id
+                && reception.link_start_time.max(reception.sequence_reset_time) < entry.frame.arrival_time
+        });
+        self.duplicate.or(successor).or(overtaking).or(original)
     }
 }
 
@@ -449,7 +460,13 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
 fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<Entry> {
     let Reception { frame, issue_time, round_trip_time, is_setpoint, .. } = *reception;
     let create_entry = |role| {
-        let call = CallReference { id: frame.id, issue_time, role };
+        let call = CallReference {
+            id: frame.id,
+            issue_time,
+            role,
+            starts_with_retransmission: frame.confirmation > 0,
+            first_link: (!is_setpoint).then_some((frame.receiver_id, frame.address.ip())),
+        };
         Some(Entry {
             frame,
             call,
@@ -472,8 +489,9 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
             return create_entry(Role::Untraceable);
         }
     }
-    // A lower sequence number from one address is an earlier one, unless the numbers have passed 0 since.
-    let cycle_start_time = reception.link_start_time.max(reception.sequence_wrap_time);
+    // A lower sequence number from one address is an earlier one, unless the numbers have passed 0 or advanced far since.
+    let cycle_start_time =
+        reception.link_start_time.max(reception.sequence_wrap_time).max(reception.distant_frame_time);
     let is_decisive = |Entry { frame: other, .. }: &&Entry| {
         let is_same_cycle = other.address == frame.address && cycle_start_time <= other.arrival_time;
         other.command != frame.command || (is_setpoint && (frame.confirmation > 0 || is_same_cycle))

@@ -261,6 +261,32 @@ fn retransmission_of_a_setpoint_from_before_the_call_log_undoes_no_later_one() {
 }
 
 #[test]
+fn second_retransmission_of_a_setpoint_from_before_the_call_log_is_rejected_too() {
+    let test = TestGateway::start_threads();
+    let operator = Operator { name: "mavlink:255/0@127.0.0.1".into(), rights: Rights::Command };
+    let request =
+        CommandRequest { id: "turn".into(), action: "set-heading".into(), value: Some(9.0), ..Default::default() };
+    test.runtime.block_on(test.gateway.submit_command(0, &request, &operator, SlotPolicy::Reject)).unwrap();
+    let (mut client, turn) = (test.start_port(false), (MavCmd::MAV_CMD_CONDITION_YAW, [9.0, 0.0]));
+    let results = [1, 2].map(|confirmation| client.call_command(turn, confirmation));
+    assert_eq!(results, [MavResult::MAV_RESULT_TEMPORARILY_REJECTED; 2]);
+    assert_eq!(test.list_ids(), ["turn"]);
+}
+
+#[test]
+fn retransmission_from_another_ip_address_is_the_same_client_s_only_at_another_replica() {
+    let test = TestGateway::start_threads();
+    let [mut first_link, second_link] = [(); 2].map(|()| test.start_port(false));
+    assert_eq!(first_link.call_command(RELEASE_CARGO, 0), ACCEPTED);
+    for (link, sequence, expected) in [(second_link, 1, ACCEPTED), (first_link, 2, MavResult::MAV_RESULT_DENIED)] {
+        let mut client = Client { socket: UdpSocket::bind("127.0.0.2:0").unwrap(), system_id: 255, sequence };
+        client.socket.connect(link.socket.peer_addr().unwrap()).unwrap();
+        client.socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        assert_eq!(client.call_command(RELEASE_CARGO, sequence), expected);
+    }
+}
+
+#[test]
 fn held_release_stops_neither_heartbeats_nor_a_fuel_cut() {
     let test = TestGateway::start_threads();
     test.faults.is_cargo_held.store(true, Ordering::Relaxed);

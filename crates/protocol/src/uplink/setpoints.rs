@@ -1,4 +1,4 @@
-//! Keeps each setpoint at the value that an operator issued last, and the console's commands from following a later fuel cut.
+//! Keeps each setpoint at the value that an operator issued last, and delayed commands from following a later fuel cut.
 
 use gerrow_record::{CommandSpec, CommandState, Event, Note, Process, RejectionCause};
 
@@ -24,6 +24,8 @@ pub struct LatestSetpoints {
     issued_at_ms: [Option<u64>; 3],
     /// The latest issue time of a fuel cut from the console.
     console_cut_ms: Option<u64>,
+    /// The latest [`CommandRecord::get_start_time_ms`] of a fuel cut from any client.
+    fuel_cut_ms: Option<u64>,
     /// Since when the surface has been seen without `latest`.
     reverted_since_ns: [Option<i64>; 3],
     last_restore_ns: Option<i64>,
@@ -35,6 +37,8 @@ impl LatestSetpoints {
         if record.spec.action.get_actuator() == Process::FUEL {
             let times_ms = self.console_cut_ms.into_iter().chain(record.get_console_time_ms());
             self.console_cut_ms = times_ms.filter(|&time_ms| is_plausible(time_ms, now_unix_ms)).max();
+            let times_ms = self.fuel_cut_ms.into_iter().chain(record.get_start_time_ms());
+            self.fuel_cut_ms = times_ms.filter(|&time_ms| is_plausible(time_ms, now_unix_ms)).max();
         }
         let Some(index) = record.spec.action.get_setpoint_index() else { return };
         let times_ms = self.issued_at_ms[index].into_iter().chain(record.get_setpoint_time_ms());
@@ -70,9 +74,11 @@ impl LatestSetpoints {
     }
 
     /// P3: returns whether `record` is from the console, and a fuel cut that was issued later there has been accepted. The
-    /// console sends a fuel cut without the reply to an earlier command, which must then not execute after it.
+    /// console sends a fuel cut without the reply to an earlier command, which must then not execute after it. Nor must an
+    /// engine restart that a MAVLink port received before any client's fuel cut, and that waited in its replica.
     pub fn is_overtaken(&self, record: &CommandRecord, now_unix_ms: u64) -> bool {
         let times_ms = record.get_console_time_ms().zip(self.console_cut_ms);
+        let times_ms = times_ms.or(get_mavlink_restart_time_ms(record).zip(self.fuel_cut_ms));
         record.spec.action.get_actuator() != Process::FUEL
             && times_ms.is_some_and(|(issued_ms, cut_ms)| issued_ms < cut_ms && is_plausible(cut_ms, now_unix_ms))
     }
@@ -82,6 +88,12 @@ impl LatestSetpoints {
         let executed_rank = self.executed[index].as_ref()?.get_original_sequence();
         self.latest[index].as_ref().filter(|latest| latest.get_original_sequence() > executed_rank)
     }
+}
+
+/// Returns when the frame of an engine restart arrived, if `record` has an ID that is reserved for the MAVLink adapter.
+fn get_mavlink_restart_time_ms(record: &CommandRecord) -> Option<u64> {
+    let (aircraft, attempt) = record.spec.id.as_str().strip_prefix("mavlink-")?.split_once("-restart-engine-")?;
+    record.get_start_time_ms().filter(|_| [aircraft, attempt].iter().all(|number| number.parse::<u32>().is_ok()))
 }
 
 /// An issue time that no client may send now shows that the wall clock has stepped back, and supersedes nothing.

@@ -285,3 +285,21 @@ fn p3_console_command_from_before_the_loss_of_the_journal_waits_for_the_fuel_cut
     let outcome = (gateway.get_signed("console-restart"), gateway.journal["console-restart"].rejection_cause);
     assert_eq!(outcome, (None, Some(RejectionCause::Superseded)));
 }
+
+#[test]
+fn p3_fuel_cut_supersedes_a_mavlink_restart_that_arrived_before_it() {
+    let mut first = TestGateway::with_complete_journal();
+    assert_eq!(submit_dated(&mut first, "cut", CutFuelValve, 2000), None);
+    let journal = JournalSummary { ranked_setpoints: vec![first.journal["cut"].clone()], ..Default::default() };
+    for mut gateway in [first, TestGateway::new(complete_journal(journal))] {
+        for (id, action, age_ms, is_superseded) in [
+            ("mavlink-0-restart-engine-1", CommandAction::RestartEngine, 2001, true),
+            ("mavlink-0-restart-engine-2", CommandAction::RestartEngine, 2000, false),
+            ("mavlink-0-release-cargo-1", ReleaseCargo, 2001, false),
+            ("mavlink-bridge-restart-engine-1", CommandAction::RestartEngine, 2001, false),
+        ] {
+            let expected = is_superseded.then_some(RejectionCause::Superseded);
+            assert_eq!(submit_dated(&mut gateway, id, action, age_ms), expected, "{id}");
+        }
+    }
+}
