@@ -15,6 +15,9 @@ a failover and the journal. After a start, a console command from before it ther
 **What stays open.** For that reason, any other command still waits for up to 10 s. `test_unanswered_release_holds_a_setpoint_for_at_most_2_s` is expected to fail. So does a fuel cut if the gateway's clock has
 stepped back by over 5 s since the earlier command, since the gateway would take them in the wrong order.
 
+Sending that command early reverses the order unless the gateway refuses the first attempt, which was [bug 320](bug-320-rejected-repeat-reverses-order.md). A request names no tab, so the fuel cut's rule, applied to
+setpoints, would let one operator's heading refuse another's release after a single pause of the gateway. A fix needs a durable field that names the overtaken command. We did not build it.
+
 **Tests.** `p3_console_fuel_cut_supersedes_only…`, `p3_console_command_from_before_the_loss_of_the_journal…`, `summary_has_the_console_s_recent_fuel_cuts`, and in the browser
 `test_unanswered_command_holds_every_later_one_but_a_fuel_cut` and `test_p3_gateway_refuses_the_command_that_a_fuel_cut_has_overtaken`. Script: `gap_holds_console_fuel_cut`.
 The test of [bug 320](bug-320-rejected-repeat-reverses-order.md) now stops the page's clock, since its scripted gateway lacks the rule. Its script now delays only the restart's attempts, since the fuel cut has become the second request.

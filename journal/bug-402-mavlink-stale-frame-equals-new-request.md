@@ -8,12 +8,20 @@ the frames that would show the restart are lost. The cargo is released again.
 **Why it has no fix.** The gateway receives release 4, re-arm 5, release 6 from one address, exactly as from one run that asks for two releases. Rejecting that for 5 s
 is [bug 306](bug-306-command-after-replica-change.md) again. [The rules](mavlink-repeat-rules.md) list this case and the three others, U2 to U5.
 
-**A fuel cut needs no loss.** An unsigned program that runs once for each command sends two cuts, each with a re-arm, to two replicas. The slow link delivers its copies once and in order, after the second re-arm.
-The second copy counts as a retry (U3), and cuts the fuel after an engine restart. `mavlink_copies_of_two_fuel_cuts_execute_third` failed in 3 of 3 runs on a5183bc7 and on e265c804, and in one on 829db40. It passed
-one on f09077b.
+## Fuel cuts on a slow link
 
-**Failed attempt: counting the logged cuts.** Each logged cut accounted for one copy at each replica. That held a real fuel cut. Suppose that the two cuts and re-arms reached only replica 0,
-and the program then sends a third cut to replica 1, gets no answer (U1), and is run again. The replicas receive the same bytes as in the script, and with counting the retry was ignored too.
-`retry_of_a_third_fuel_cut_is_new_at_a_replica_that_received_no_copies` failed with the attempt. No rule can satisfy both histories, and rule 3 comes first.
+An unsigned program that runs once for each command sends its frames to two replicas. The slow link delivers its copies once and in order, after the last re-arm. The second copy of a cut counted as a retry (U3),
+and cut the fuel after an engine restart. Script: `mavlink_copies_of_two_fuel_cuts_execute_third`.
 
-Counting also did not allow the simulation's narrower excuse from before 92720b3a: 6 of 3,000 seeds still failed with it (366, 1244, 1376, 2135, 2417, 2787), against 13 without counting. The excuse stays.
+**Failed attempt: counting the logged cuts.** Each logged cut accounted for one copy at each replica. That held a real third cut and its retry at a replica that had received no copies
+(`retry_of_a_third_fuel_cut_is_new_at_a_replica_that_received_no_copies`).
+
+**A wrong argument.** We concluded that both histories have the same bytes, and widened the simulation's excuse. They don't. In each of the 13 of 3,000 seeds that needed the excuse, and in the script, the slow link delivers an
+earlier attempt's re-arm between the two cuts.
+
+**Fix.** A cut that follows a superseded re-arm at its replica is no retry. A real retry follows a cut, so it still executes. Stale cuts fell from 1,242 to 137 in 200,000 seeds without reordering, and cuts that were
+blocked twice went from 4,741 to 4,735. The simulation no longer excuses this case, nor a marked retransmission. Test: `fuel_cut_that_follows_a_superseded_rearm_is_a_copy_and_its_retry_is_new`.
+
+**Cost.** A cut needs one more retry if a link reorders such a re-arm to just before it.
+
+**What stays open** (`--retried`). A cut and its retry, or an unmarked retransmission, have no re-arm between their copies. These do equal a new cut and its retry at that replica, and rule 3 comes first.

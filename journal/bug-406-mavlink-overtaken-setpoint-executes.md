@@ -1,18 +1,24 @@
 # Bug 406: an overtaken unsigned setpoint undoes a later one
 
-**Found by** a model that tested the MAVLink fixes. These are cases that the fix of bug 400 missed; all fail on e265c804 too, and none with signing. This bug is **open**, except for the first case.
+**Found by** a model that tested the MAVLink fixes. These are cases that the fix of bug 400 missed; none fails with signing. The bug stays **open** on a link with many gaps.
 Script: `mavlink_overtaken_setpoint_executes`.
 
-**Fixed: two delayed setpoints.** The second was compared only with the first, which had been rejected. A rejected setpoint no longer hides the one that overtook it.
-Test: `second_overtaken_setpoint_is_no_new_call`.
+**Cause.** A setpoint was compared only with the first frame of the latest call with its `MAV_CMD`, and not at all if its link can have restarted since. So it executed if it had number 0, followed a late duplicate
+or another delayed setpoint, or came from a newly heard client, and if the later setpoint repeated a value or had the other altitude command.
 
-| Open case | The gateway receives the same frames from | What rejecting them caused |
-|---|---|---|
-| `--first-frame`: the delayed frame has number 0 | a next run, after the previous one lost its frame 0 | not attempted |
-| `--loss`, `--new-link`: over 32 numbers are missing | a counter that many aircraft share | [bug 404](bug-404-mavlink-shared-counter-setpoint-rejected.md), in a similar case |
-| a late duplicate precedes the delayed frame (no script) | a next run whose frame 0 is lost | [bug 405](bug-405-mavlink-next-run-setpoint-rejected.md) |
+**Fix.** Each logged frame has a mask of the 32 numbers before it that its link has skipped and not received. The invariant: for 5 s, an unsigned setpoint whose number is in the mask of a logged setpoint for the
+same action starts no command. The rule only removes executions, and without a gap it does nothing. It ends once the counter has moved by 64, since the number can then be of the next cycle.
+The mask is an optional field of the stored frame: earlier logs are read as they are, and earlier builds ignore it.
 
-Two more cases may have a fix, which we had no time to attempt:
+**Tests.** `setpoint_that_a_later_one_has_skipped_is_no_new_call`, `setpoint_that_a_repeated_value_has_overtaken…`, `setpoint_is_overtaken_by_another_mav_cmd…`, `second_overtaken_setpoint_is_no_new_call`
+and `gaps_of_a_shared_counter_reject_no_setpoint_of_a_later_cycle`.
 
-- `--equal-setpoint`: in 3300 m, 3200 m (delayed), 3300 m, the last frame joins the first call, and `is_successor_of` accepts only a call's first frame.
-- `--other-command`: `is_successor_of` does not relate `DO_REPOSITION` to `DO_CHANGE_ALTITUDE`.
+**Cost.** A next run on a fixed port, or at another replica, needs a retry if its setpoint has a number that the previous run skipped. In 200,000 seeds of the extended simulation, whose client always waits for its result,
+undone setpoints fell from 263 to 191, and accepted calls by 0.4%.
+
+## What stays open
+
+A link that misses over 32 numbers in 5 s (`--loss`) gets no mask, since a counter that many aircraft share leaves the same gaps. Nor does the mask cover a setpoint that is over 32 numbers behind the later one, that 64 frames
+have overtaken, or that precedes a running client's first frame at a replica.
+
+**Failed attempt.** With a mask on every link, 1,898 of 10,000 new setpoints were rejected from a client whose shared counter advanced by a random amount each second, against none.

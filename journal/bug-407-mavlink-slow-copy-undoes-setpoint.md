@@ -1,10 +1,13 @@
-# Bug 407: an unsigned setpoint's copy on a slower link undoes a later setpoint
+# Bug 407: an unsigned setpoint's copy on a slower link undid a later setpoint
 
-**Found by** a model that tested the MAVLink fixes. This bug is **open**, and e265c804 has it too. Script: `mavlink_slow_copy_undoes_setpoint`.
+**Found by** a model that tested the MAVLink fixes. A client with one socket for each replica sends two setpoints without waiting. The fastest link loses the first, whose copy then executed last.
 
-**How it shows.** A client with one socket for each replica sends two setpoints without waiting. The fastest link loses the first, whose copy then executes last. Signing prevents it.
+**Cause.** `start_call` compared the sequence numbers of first transmissions only if they came from one address.
 
-**Cause.** `start_call` compares the sequence numbers of first transmissions only if they come from one address.
+**Failed attempt.** Comparing them between all replicas passed the simulation, whose client has one counter. But each pymavlink connection has its own, and a new setpoint with a lower number at another
+replica was dropped.
 
-**Failed attempt.** Comparing them between replicas too passed the simulation's 3,000 seeds, whose client has one counter. But each pymavlink connection has its own counter, and
-in a unit test a new setpoint with a lower number at another replica was dropped with no answer. A fix needs evidence that two addresses share a counter, which the log does not hold.
+**Fix.** That of [bug 406](bug-406-mavlink-overtaken-setpoint-executes.md), with its limits and its cost: the later setpoint's link must have missed exactly that number. Separate counters leave no gaps.
+The copy gets no answer, since its sender would take a rejection for the later setpoint's.
+
+**Test.** `lower_sequence_number_at_another_replica_is_old_only_if_the_first_link_missed_it`. Script: `mavlink_slow_copy_undoes_setpoint`.

@@ -28,7 +28,7 @@ In each, two histories give the gateway the same bytes at the same times, and th
 |---|---|---|---|
 | U1 | a copy on a slow link | a next run's equal frame at another replica | No execution and no answer. It costs a timeout (bug 210). |
 | U2 | a delayed frame of a rejected call, after the window of the first rejection | that call's retry | It executes, since otherwise no retry ever would. Rules 2 and 4. |
-| U3 | a delayed fuel cut: the second at its replica, one at the re-arm's replica, or a rejected call's first frame | the next cut, or its retry | It executes. Rules 1 and 2. |
+| U3 | a delayed fuel cut: the second at its replica with no superseded re-arm between, one at the re-arm's replica, or a rejected call's first frame | the next cut, or its retry | It executes. Rules 1 and 2. |
 | U4 | an earlier run's frame, whose numbers fit behind the next run's call, when loss hides the restart | the request after that call | It executes, since that is the manual's own example. Rules 1 and 4. |
 | U5 | a retransmitted setpoint of MAVSDK, before any ping is answered and outside 0.4 to 2 s | pymavlink's next equal setpoint | It executes. Rule 1. |
 | U6 | MAVSDK's retransmission that crosses a rejection | its immediate retry | It is ignored for one round trip. Rule 3. |
@@ -50,7 +50,7 @@ cases. Both columns have the same checks, on 100,000 seeds (`GERROW_MAVLINK_SEED
 | Rule 4 | 1 | 0 | 96 | 0 |
 | Accepted calls, millions | 4.58 | 4.52 | 4.02 | 4.00 |
 
-None of the first 30,000 seeds fails. The table and the higher seeds date from before the fixes of bugs 403 to 408. We left those seeds without an exception:
+The table and these seeds date from before the fixes of bugs 403 to 408. We left those seeds without an exception:
 
 - Earlier workload: 46955, 50672 and 68041 execute a setpoint again (the first two are U5; the third was not traced). 42078, 73735 and 95095 give MAVSDK a surplus
   acknowledgement (73735 after a timeout, bug 126; the others were not traced). In 96043 a retry takes over 7.5 s. All but 73735 fail on e265c804 too.
@@ -59,6 +59,10 @@ None of the first 30,000 seeds fails. The table and the higher seeds date from b
 Seed 16397 was a failed attempt of [bug 306](bug-306-command-after-replica-change.md), and passes on e265c804. In 28183, slow replicas rejected copies of a fuel cut in turn,
 and the fast one ignored each retry as crossing that rejection; copies now get no rejection. In 20806 a restarted replica acknowledged on a link that it had not measured,
 and another answered the retransmission; such a link now counts as slow.
+
+Of 200,000 seeds, the same 14 fail in the earlier workload before and after the fixes of bugs 402, 406 and 407. In the extended one, where a changed verdict changes the rest of the run, 17 failed before and 19 after.
+We traced the eight new ones. 14825, the lowest, executes a setpoint again (U4), 114645 is U2, and 117437 is [bug 520](bug-520-mavlink-fuel-cut-retry-rejected.md). In five, a program that restarts on a fixed port and changes
+replicas is rejected for over 10 s, as in nine seeds before.
 
 ## Failed attempts
 

@@ -33,7 +33,7 @@ class ScriptedGateway:
     def send_command(self, route, command_id):
         command = self.commands[command_id]
         state = self.states.get(command_id) or self.states.get(command["action"], "executed")
-        route.fulfill(json=command | {"state": state, "reason": None, "stages": []})
+        route.fulfill(json={"stages": []} | command | {"state": state, "reason": None})
 
     def handle_submission(self, route):
         body = route.request.post_data_json
@@ -294,6 +294,22 @@ def test_confirmation_follows_a_successor_that_was_refused_while_its_dialog_was_
     expect(get_badges(page)).to_have_text(["refused", "refused"])
     confirm_hazard(page, CUT, 0)
     expect(get_badges(page)).to_have_text(["executed", "refused", "refused"])
+
+
+@pytest.mark.parametrize(
+    ("state", "expected_badges"),
+    [("refused", ["executed", "refused", "refused"]), ("executed", ["executed", "refused"])],
+)
+def test_confirmation_retries_an_earlier_successor_from_a_duplicate_of_the_tab(gateway, page, state, expected_badges):
+    first_id = page.locator("#next-id").inner_text()
+    successor_id, stages = f"{first_id}-2", [{"state": state, "time_unix_us": 1}]
+    gateway.states |= {first_id: "queued", successor_id: state}
+    gateway.commands[successor_id] = {"id": successor_id, "action": "cut-fuel-valve", "stages": stages}
+    send_hazard(page, CUT)
+    page.locator("main").get_by_role("button", name=CUT).click()
+    gateway.states[first_id] = "refused"
+    confirm_hazard(page, CUT, 0)
+    expect(get_badges(page)).to_have_text(expected_badges)
 
 
 def test_p3_copy_of_a_tab_sends_no_successor_by_itself(gateway, page):

@@ -1,15 +1,15 @@
 """A MAVLink client whose links have different source IP addresses gets DENIED for its own release, which executes.
 
 Steps, with three replicas: one client (one system ID, component ID and sequence counter) has a socket for each of two
-replicas. The sockets have different source addresses, as with two network interfaces. It sends DO_GRIPPER to the leader,
-which is killed once the command is stored. After 0.5 s it retransmits to a follower with `confirmation` 1.
+replicas. The sockets have different source addresses, as with two network interfaces. It sends DO_GRIPPER to the
+leader, which is killed once it is stored. After 0.5 s it retransmits to a follower with `confirmation` 1.
 --lost-ack: no replica is killed, and the first link loses the acknowledgement. --signed signs all frames.
 With --control both sockets have the same source address.
 
 Promises: MAV-1 (a repeat gets the first result; DENIED is for another client); docs/mavlink.md, DENIED means "Nothing
 was submitted", and a client may "retransmit to another" replica.
-Cause: `start_action` (mavlink/commands.rs) compares operator names, which include the source IP address, although the
-call log has assigned the frame to the same call.
+
+The cause and the fix are in journal/bug-516-mavlink-own-release-denied.md.
 """
 
 import os

@@ -2,11 +2,12 @@
 
 Steps, with three replicas: pause a follower (--leader: the leader). One client sends DO_ENGINE_CONTROL to it. After a
 timeout of 1 s, the client sends a fuel cut to another replica and gets ACCEPTED. The paused replica resumes, and
-submits the restart, although the kernel's arrival time precedes the fuel cut. --signed signs all frames.
-With --control no replica pauses.
+submits the restart, although the kernel's arrival time precedes the fuel cut. With --signed, a second client sends
+the fuel cut, since one client's signature timestamps would order its requests. With --control no replica pauses.
 
 Promise: docs/mavlink.md, "Commands are submitted in the order of their arrival".
-Cause: `has_fuel_cut_overtaken` (mavlink/commands.rs) returns false for the first frame of a call, whatever its age.
+
+The cause and the fix are in journal/bug-515-mavlink-paused-restart-undoes-fuel-cut.md.
 """
 
 import os
@@ -34,6 +35,8 @@ def test_restart_order(binary: str) -> str | None:
             time.sleep(0.05)
         print("restart:", client.call_command(MAV.MAV_CMD_DO_ENGINE_CONTROL, 1, timeout_s=1))
         client.select_host(second_host)
+        if is_signed:
+            client = MavlinkClient(second_host, source_system=200, is_signed=True)
         result = client.call_command(MAV.MAV_CMD_USER_1, 1)
         require_setup(result == "ACCEPTED", f"expected ACCEPTED for the fuel cut, got {result}")
         time.sleep(0.5)

@@ -1,4 +1,4 @@
-"""A setpoint's first retransmission gets TEMPORARILY_REJECTED, and its second one executes. Bug 288 remains.
+"""A setpoint's first retransmission gets TEMPORARILY_REJECTED, and its second one executes.
 
 Steps: under 829db40 (GERROW_829DB40), one client sets the heading to 10, and its acknowledgement counts as lost.
 Another client sets 20. The fleet restarts on the tested build. The first client retransmits every 0.5 s, with an
@@ -10,8 +10,8 @@ the first. With --control the first setpoint uses DO_CHANGE_ALTITUDE too.
 
 Promises: MAV-2 (a retransmitted setpoint never undoes a later one; one final acknowledgement); docs/mavlink.md, "The
 other frames of a rejected request don't execute for 5 s either".
-Cause: `has_recovered_setpoint` (mavlink/commands.rs) matches a command that was not fetched only for `Role::Original`.
-The second retransmission has `Role::Pending` or `Role::Acknowledged`, and no stored command, so it is submitted.
+
+The cause and the fix are in journal/bug-517-mavlink-second-retransmission-executes.md.
 """
 
 import math

@@ -327,38 +327,50 @@ export function createSubmissionStore(operator, handleChange, signal) {
     const followsCancellation = Boolean(submission.isCancelled || submission.outcome.cancel_requested);
     const retry = (submission.retry = { issuedAtMs: lastIssueTimeMs, followsCancellation });
     const isAccepted = Boolean(submission.outcome.stages);
+    sendSubmission(submission, () => deliverRetry(submission, retry, isAccepted));
+  }
+
+  /** @param {Submission} submission @param {Retry} retry @param {boolean} isAccepted */
+  async function deliverRetry(submission, retry, isAccepted) {
     const isAwaited = () => isRetryValid(submission, retry) && !isFinal(submission.outcome.state);
-    sendSubmission(submission, async () => {
-      let isDelivered = false;
-      // A reply need not be final, and the polls may be failing.
-      const repeatAttempts = async () => {
-        do {
-          await deliverSubmission(submission, () => needsRetry(submission) || isAwaited());
-          isDelivered = true;
-          await waitForDelay(RETRY_DELAY_MS);
-        } while (isAwaited());
-      };
-      repeatAttempts();
-      let downPollCount = 0;
-      const pollActuator = async () => {
-        while (isAwaited()) {
-          const isDown = await isProcessDown(submission.aircraft, HAZARD_ACTUATORS[submission.request.action]);
-          downPollCount = isDown ? downPollCount + 1 : 0;
-          await waitForDelay(RETRY_DELAY_MS);
-        }
-      };
-      pollActuator();
-      // An expired or accepted command can't be overtaken.
-      const isOrdered = () => isDelivered || isAccepted || hasRequestExpired(submission.request);
-      for (let waitCount = 0; !isOrdered() || isAwaited(); waitCount += 1) {
-        const isActuatorDown = downPollCount >= MIN_DOWN_POLL_COUNT;
-        if (waitCount >= MIN_RETRY_WAIT_COUNT && isOrdered() && mustYield(submission, retry, isActuatorDown)) break;
+    let isDelivered = false;
+    // A reply need not be final, and the polls may be failing.
+    const repeatAttempts = async () => {
+      do {
+        await deliverSubmission(submission, () => needsRetry(submission) || isAwaited());
+        isDelivered = true;
+        await waitForDelay(RETRY_DELAY_MS);
+      } while (isAwaited());
+    };
+    repeatAttempts();
+    let downPollCount = 0;
+    const pollActuator = async () => {
+      while (isAwaited()) {
+        const isDown = await isProcessDown(submission.aircraft, HAZARD_ACTUATORS[submission.request.action]);
+        downPollCount = isDown ? downPollCount + 1 : 0;
         await waitForDelay(RETRY_DELAY_MS);
       }
-      const successor = createSuccessor(submission, retry);
-      if (submission.retry === retry) submission.retry = undefined;
-      if (successor) await deliverUntilExpiry(successor);
-    });
+    };
+    pollActuator();
+    // An expired or accepted command can't be overtaken.
+    const isOrdered = () => isDelivered || isAccepted || hasRequestExpired(submission.request);
+    for (let waitCount = 0; !isOrdered() || isAwaited(); waitCount += 1) {
+      const isActuatorDown = downPollCount >= MIN_DOWN_POLL_COUNT;
+      if (waitCount >= MIN_RETRY_WAIT_COUNT && isOrdered() && mustYield(submission, retry, isActuatorDown)) break;
+      await waitForDelay(RETRY_DELAY_MS);
+    }
+    const successor = createSuccessor(submission, retry);
+    if (submission.retry === retry) submission.retry = undefined;
+    if (!successor) return;
+    const nextRetry = (successor.retry = { ...retry });
+    await deliverUntilExpiry(successor);
+    if (successor.retry !== nextRetry) return;
+    // If a duplicate of the tab has sent this ID before the confirmation, that is a retry of the successor.
+    const { stages = [], cancel_requested } = successor.outcome;
+    const earlierStages = stages.filter(({ time_unix_us }) => time_unix_us < retry.issuedAtMs * 1000);
+    nextRetry.followsCancellation = Boolean(cancel_requested) && earlierStages.length === stages.length;
+    if (earlierStages.length) await deliverRetry(successor, nextRetry, true);
+    else successor.retry = undefined;
   }
 
   /** Sends one new command to each of `targets`. It removes earlier executions from the list, and no other outcome.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use gerrow_protocol::uplink::{CONSOLE_ID_PREFIX, CommandRecord, JournalSummary, MAX_ISSUE_LEAD_MS, MAX_TTL_MS};
+use gerrow_protocol::uplink::{CommandRecord, JournalSummary, MAX_ISSUE_LEAD_MS, MAX_TTL_MS};
 use gerrow_record::{CommandAction, CommandId, Process};
 use rusqlite::{Connection, Params, Transaction, params};
 
@@ -163,8 +163,8 @@ impl JournalView<'_> {
         // Any command that was issued before an older fuel cut has expired.
         let first_key = now_unix_ms.saturating_sub(u64::from(MAX_TTL_MS) + MAX_ISSUE_LEAD_MS) as i64 * 1000;
         let sql = "SELECT entry FROM commands INDEXED BY by_aircraft
-                   WHERE aircraft = ? AND order_key >= ? AND action = ? AND instr(id, ?) = 1";
-        let parameters = params![aircraft, first_key, CommandAction::CutFuelValve.get_name(), CONSOLE_ID_PREFIX];
+                   WHERE aircraft = ? AND order_key >= ? AND action = ?";
+        let parameters = params![aircraft, first_key, CommandAction::CutFuelValve.get_name()];
         let mut entries = query_rows::<Entry>(&self.connection, sql, parameters)?;
         for action in CommandAction::SETPOINTS {
             let sql = "SELECT entry FROM commands INDEXED BY by_setpoint_time

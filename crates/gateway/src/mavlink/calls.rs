@@ -10,6 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::time::{Duration, SystemTime};
 
+use mavlink::dialects::common::MavResult;
 use serde::{Deserialize, Serialize};
 
 use super::repeats::classify_frame;
@@ -101,7 +102,7 @@ pub struct Claim {
     pub frame: Frame,
     /// How many of the sender's recent frames the receiver has missed.
     pub missing_count: usize,
-    pub is_accepted: bool,
+    pub result: MavResult,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +113,7 @@ pub enum Role {
     Pending,
     /// It repeats a call whose acknowledgement was lost, or else the first frame of an equal call was lost.
     Acknowledged,
-    /// It may repeat a call whose other frames were evicted, or were lost before the sender's later call.
+    /// It may repeat a call that was rejected, or whose other frames were evicted, or were lost before the sender's later call.
     Untraceable,
 }
 
@@ -251,12 +252,23 @@ impl CallLog {
         if is_taken_over || is_given_up || self.would_miss_timeout(call, claim.missing_count, now, round_trip_time) {
             return false;
         }
+        // A rejection for overload does not recur by itself, so it must bind the call's other frames. One that is already
+        // logged may have been submitted, and gives the result instead.
+        if claim.result == MavResult::MAV_RESULT_TEMPORARILY_REJECTED
+            && call.role == Role::Original
+            && frame.rearmed_command.is_none()
+        {
+            if self.entries.iter().any(|entry| entry.call.id == call.id && entry.call.role == Role::Pending) {
+                return false;
+            }
+            self.entries[index].call.role = Role::Untraceable;
+        }
         let acknowledgement = Acknowledgement {
             frame_id: frame.id,
             receiver_id: frame.receiver_id,
             time: now,
             lease,
-            is_accepted: claim.is_accepted,
+            is_accepted: claim.result == MavResult::MAV_RESULT_ACCEPTED,
         };
         // Two addresses at one receiver are two clients that share their IDs.
         for entry in self

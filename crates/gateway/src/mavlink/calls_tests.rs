@@ -1,9 +1,11 @@
-use mavlink::dialects::common::MavCmd;
+use mavlink::dialects::common::{MavCmd, MavResult};
 
 use super::*;
 use crate::mavlink::link::Link;
 use crate::mavlink::transactions::{Caller, Transactions};
 
+const ACCEPTED: MavResult = MavResult::MAV_RESULT_ACCEPTED;
+const TEMPORARILY_REJECTED: MavResult = MavResult::MAV_RESULT_TEMPORARILY_REJECTED;
 const SETPOINT_COMMAND: u16 = MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE as u16;
 
 fn create_time(time_ms: u64) -> SystemTime {
@@ -75,7 +77,7 @@ fn add_frame(log: &mut CallLog, reception: Reception) -> Option<(u64, Role)> {
 fn claim_acknowledgement(log: &mut CallLog, frame_id: u64, time_ms: u64) -> bool {
     let frame = log.entries.iter().find(|entry| entry.frame.id == frame_id).unwrap().frame;
     log.claim_acknowledgement(
-        &Claim { frame, missing_count: 0, is_accepted: true },
+        &Claim { frame, missing_count: 0, result: ACCEPTED },
         create_time(time_ms),
         Duration::from_millis(500),
     )
@@ -339,7 +341,7 @@ fn acknowledgement_is_withheld_only_if_the_sender_can_have_sent_four_frames() {
         for reception in [first, second] {
             add_frame(&mut log, reception);
         }
-        let claim = Claim { frame: first.frame, missing_count, is_accepted: true };
+        let claim = Claim { frame: first.frame, missing_count, result: ACCEPTED };
         assert_eq!(log.claim_acknowledgement(&claim, create_time(2500), Duration::ZERO), expected);
     }
 }
@@ -407,7 +409,7 @@ fn delayed_first_frame_of_a_rejected_retransmission_is_no_new_call() {
         let mut log = create_log(&[create_setpoint(3100, 0, 0, 0), create_setpoint(3200, 1, 0, 50)]);
         let retransmission = create_setpoint(3100, 3, 1, time_ms);
         add_frame(&mut log, retransmission);
-        let claim = Claim { frame: retransmission.frame, missing_count: 0, is_accepted: false };
+        let claim = Claim { frame: retransmission.frame, missing_count: 0, result: TEMPORARILY_REJECTED };
         assert!(log.claim_acknowledgement(&claim, create_time(time_ms + 1), Duration::ZERO));
         if has_later_call {
             add_frame(&mut log, create_setpoint(3300, 4, 0, time_ms + 50));
@@ -433,7 +435,7 @@ fn move_to_new_run(reception: Reception, receiver_id: u32, port: u16) -> Recepti
 
 fn reject_repeat(log: &mut CallLog, reception: Reception) {
     assert_eq!(add_frame(log, reception), Some((0, Role::Acknowledged)));
-    let claim = Claim { frame: reception.frame, missing_count: 0, is_accepted: false };
+    let claim = Claim { frame: reception.frame, missing_count: 0, result: TEMPORARILY_REJECTED };
     assert!(log.claim_acknowledgement(&claim, create_time(reception.frame.id + 1), Duration::ZERO));
 }
 
@@ -685,5 +687,31 @@ fn copy_with_its_own_signature_is_ignored_unless_it_can_be_of_a_next_run() {
         let mut log = create_log(&[sign_frame(create_setpoint(3100, 1, 0, 100))]);
         let copy = sign_frame(move_to_other_replica(create_setpoint(3100, 1, 0, 300)));
         assert_eq!(add_frame(&mut log, Reception { link_start_time: create_time(link_start_ms), ..copy }), expected);
+    }
+}
+
+#[test]
+fn rejection_of_a_first_frame_binds_later_frames_or_yields_to_a_logged_one() {
+    for is_retransmitted in [false, true] {
+        let (mut log, first) = (CallLog::default(), create_setpoint(3100, 0, 0, 0));
+        add_frame(&mut log, first);
+        if is_retransmitted {
+            add_frame(&mut log, create_setpoint(3100, 1, 1, 500));
+        }
+        let claim = Claim { frame: first.frame, missing_count: 0, result: TEMPORARILY_REJECTED };
+        let grants = [600, 700].map(|time_ms| log.claim_acknowledgement(&claim, create_time(time_ms), Duration::ZERO));
+        assert_eq!(grants, [!is_retransmitted; 2]);
+        if is_retransmitted {
+            assert!(claim_acknowledgement(&mut log, 500, 800));
+            continue;
+        }
+        let retransmission = move_to_other_replica(create_setpoint(3100, 1, 1, 800));
+        assert_eq!(add_frame(&mut log, retransmission), Some((0, Role::Untraceable)));
+        assert!(log.claim_acknowledgement(
+            &Claim { frame: retransmission.frame, ..claim },
+            create_time(801),
+            Duration::ZERO
+        ));
+        assert_eq!(add_frame(&mut log, create_setpoint(3100, 2, 0, 900)), Some((900, Role::Original)));
     }
 }

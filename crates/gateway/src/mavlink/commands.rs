@@ -128,7 +128,7 @@ impl Commander {
             return Ok(Progress::Ignored);
         }
         if is_superseded {
-            return Ok(reject_retransmission("a later command superseded it"));
+            return Ok(reject_retransmission("it was rejected, or a later command superseded it"));
         }
         if stored.is_none() {
             self.submit_command(call, &id, action, Some(value)).await?;
@@ -167,6 +167,9 @@ impl Commander {
         // Another client's submission may come first, so the result of this one is checked too.
         let command = match attempt.command {
             Some(command) => command,
+            None if call.reference.role == Role::Untraceable => {
+                return Ok(reject_retransmission("it may repeat a rejected request"));
+            }
             None if action == CommandAction::RestartEngine && self.has_fuel_cut_overtaken(call).await? => {
                 return Ok(reject_retransmission("a later fuel cut superseded it"));
             }
@@ -220,7 +223,7 @@ impl Commander {
             .submit_command(
                 self.aircraft,
                 &request,
-                &create_operator(call.caller, call.caller.address.ip()),
+                &create_operator(call.caller, get_call_address(call)),
                 SlotPolicy::Reject,
             )
             .await
@@ -302,11 +305,16 @@ fn reject_retransmission(cause: &str) -> Progress {
     Progress::Finished(Reply::new(MavResult::MAV_RESULT_TEMPORARILY_REJECTED, text))
 }
 
-/// A client's links to two replicas can have different IP addresses. Two addresses at one replica are two clients.
-fn is_own_command(Call { caller, frame, reference }: &Call, command: &Command) -> bool {
+/// A client's links to two replicas can have different IP addresses, so the call's first frame names it. Two addresses at
+/// one replica are two clients.
+fn get_call_address(Call { frame, reference, .. }: &Call) -> IpAddr {
     let other_link = reference.first_link.filter(|&(receiver_id, _)| receiver_id != frame.receiver_id);
-    let mut addresses = other_link.map(|(_, address)| address).into_iter().chain([caller.address.ip()]);
-    addresses.any(|address| command.operator == Some(create_operator(*caller, address).name))
+    other_link.map_or(frame.address.ip(), |(_, address)| address)
+}
+
+fn is_own_command(call: &Call, command: &Command) -> bool {
+    let addresses = [get_call_address(call), call.frame.address.ip()];
+    addresses.into_iter().any(|address| command.operator == Some(create_operator(call.caller, address).name))
 }
 
 fn create_operator(caller: Caller, address: IpAddr) -> Operator {

@@ -240,11 +240,13 @@ impl Port {
             let replay = if let Progress::Replayed(timestamp) = progress { Some((address, timestamp)) } else { None };
             let mut reply = progress.wait_for_reply(&gateway).await.filter(|_| !is_answered);
             let is_replicated = gateway.get_group().is_replicated();
-            while let Some(Reply { result: result @ Some(_), .. }) = &mut reply {
+            while let Some(Reply { result, .. }) = &mut reply
+                && let Some(claimed_result) = *result
+            {
                 let missing_count =
                     shared_link.lock().expect(LOCK_EXPECTATION).count_missing_frames(read_common_time());
-                let is_accepted = *result == Some(MavResult::MAV_RESULT_ACCEPTED);
-                match store.claim_acknowledgement(caller, Claim { frame, missing_count, is_accepted }).await {
+                match store.claim_acknowledgement(caller, Claim { frame, missing_count, result: claimed_result }).await
+                {
                     Ok(None) => reply = None,
                     // Another replica may have acknowledged a retransmission.
                     Ok(Some(lease_end)) if is_replicated && lease_end < std::time::Instant::now() => {}

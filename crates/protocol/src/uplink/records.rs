@@ -143,7 +143,7 @@ pub struct JournalSummary {
     pub executed_setpoints: [Option<CommandRecord>; 3],
     /// Further setpoint rows, in any order. For each action they include the executed row with the highest sequence
     /// number that is no restoration, a recent one with the value before the current one, and the row with the latest issue
-    /// time that is not in the future. The console's fuel cuts of the last [`MAX_TTL_MS`] are included too.
+    /// time that is not in the future. The fuel cuts of the last [`MAX_TTL_MS`] are included too.
     pub ranked_setpoints: Vec<CommandRecord>,
     /// One for each of `Process::ACTUATORS`.
     pub chains: [StoredChain; 4],

@@ -165,7 +165,7 @@ fn summary_has_the_console_s_recent_fuel_cuts() {
         writer.commit_writes(&[write]).unwrap();
     }
     let ranked = reader.begin_read().unwrap().read_summary(0).unwrap().ranked_setpoints;
-    assert_eq!(Vec::from_iter(ranked.iter().map(|record| record.spec.id.as_str())), ["console-recent"]);
+    assert_eq!(Vec::from_iter(ranked.iter().map(|record| record.spec.id.as_str())), ["console-recent", "program"]);
 }
 
 #[test]

@@ -258,11 +258,8 @@ impl Simulation {
                 outcome.filter(|_| !task.is_answered).map(|(result, delay_ms)| (Stage::Claim(result), delay_ms))
             }
             Stage::Claim(result) => {
-                let claim = Claim {
-                    frame,
-                    missing_count: replica.links[&frame.address].count_missing_frames(now),
-                    is_accepted: result == ACCEPTED,
-                };
+                let claim =
+                    Claim { frame, missing_count: replica.links[&frame.address].count_missing_frames(now), result };
                 let is_granted = log.claim_acknowledgement(&claim, now, Duration::from_millis(LEASE_MS));
                 is_granted.then_some((Stage::Send(result, self.now_ms + LEASE_MS), COMMIT_MS))
             }
