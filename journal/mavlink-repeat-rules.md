@@ -62,7 +62,7 @@ and another answered the retransmission; such a link now counts as slow.
 
 Of 200,000 seeds, the same 14 fail in the earlier workload before and after the fixes of bugs 402, 406 and 407. In the extended one, where a changed verdict changes the rest of the run, 17 failed before and 19 after.
 We traced the eight new ones. 14825, the lowest, executes a setpoint again (U4), 114645 is U2, and 117437 is [bug 520](bug-520-mavlink-fuel-cut-retry-rejected.md). In five, a program that restarts on a fixed port and changes
-replicas is rejected for over 10 s, as in nine seeds before.
+replicas is rejected for over 10 s. Eight seeds failed that check before.
 
 ## Failed attempts
 
