@@ -369,8 +369,10 @@ export function createSubmissionStore(operator, handleChange, signal) {
     const { stages = [], cancel_requested } = successor.outcome;
     const earlierStages = stages.filter(({ time_unix_us }) => time_unix_us < retry.issuedAtMs * 1000);
     nextRetry.followsCancellation = Boolean(cancel_requested) && earlierStages.length === stages.length;
-    if (earlierStages.length) await deliverRetry(successor, nextRetry, true);
-    else successor.retry = undefined;
+    if (!earlierStages.length) return void (successor.retry = undefined);
+    // Its own successor gets the confirmation's time, and must be listed as the later one.
+    successor.request.issued_at_ms -= 1;
+    await deliverRetry(successor, nextRetry, true);
   }
 
   /** Sends one new command to each of `targets`. It removes earlier executions from the list, and no other outcome.
