@@ -68,6 +68,7 @@ VARIANTS = {
     "restarted_lane_reports_flying": ["--one-lane", "--kill-airframe"],
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
     "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
+    "restore_on_earlier_clock_executes_expired_release": ["--restart", "--small-step"],
     "restore_on_new_disk_false_p3": ["--record-only"],
     "restored_uncommitted_refusal_hides_execution": ["--no-restore"],
     "retried_cut_expires_next_command": ["--setpoint"],

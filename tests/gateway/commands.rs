@@ -167,3 +167,17 @@ fn lost_redundancy_raises_an_alert_and_a_short_pause_does_not() {
     assert_eq!(aircraft.safe_state_cause.as_deref(), Some("fewer than two healthy channels"));
     assert_eq!(fleet.run_uplink(0, "refused", "release-cargo", None).state, CommandState::Refused);
 }
+
+/// To a gateway whose clock has gone back, a retry's `issued_at_ms` is in the future.
+#[test]
+fn issue_time_in_the_future_is_an_error_only_for_a_new_command() {
+    let fleet = Fleet::start_processes(1);
+    let command = fleet.run_uplink(0, "drop", "release-cargo", None);
+    let submit_command = |id| {
+        let issued_at_ms = Some(gerrow_gateway::api::read_unix_time_ms() + 600_000);
+        let request = CommandRequest { issued_at_ms, ..create_request(id, "release-cargo", None) };
+        fleet.client.submit_command(0, &request, Duration::ZERO)
+    };
+    assert_eq!(submit_command("drop").unwrap(), command);
+    assert_eq!(get_http_status(submit_command("new")), 400);
+}

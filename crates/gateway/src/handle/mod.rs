@@ -187,8 +187,10 @@ impl Gateway {
         let (spec, ttl_ms, arrival_time) = (request.parse_spec()?, request.get_ttl_ms()?, Instant::now());
         self.0.group.wait_for_common_clock().await?;
         let received_at_ms = read_unix_time_ms().saturating_sub(arrival_time.elapsed().as_millis() as u64);
-        request.validate_issue_time(received_at_ms)?;
         operator.authorize_action(spec.action)?;
+        if let Err(error) = request.validate_issue_time(received_at_ms) {
+            self.require_resubmission(&spec, error).await?;
+        }
         self.validate_setpoint(aircraft, &spec).await?;
         let CommandRequest { issued_at_ms, is_new_id, .. } = *request;
         let envelope = Some((self.0.law.envelope, self.0.law.initial_setpoints));
@@ -206,10 +208,14 @@ impl Gateway {
         self.write_command(aircraft, action, operation, slot_policy).await
     }
 
-    /// A resubmission stays valid when the law has changed since.
     async fn validate_setpoint(&self, aircraft: u32, spec: &CommandSpec) -> Result<(), ApiError> {
         let current = self.get_slot(aircraft)?.get_setpoints().unwrap_or(self.0.law.initial_setpoints);
         let Err(error) = setpoints::check_range(&self.0.law.envelope, spec, current) else { return Ok(()) };
+        self.require_resubmission(spec, error).await
+    }
+
+    /// Fails with `error` unless `spec` is stored. A resubmission stays valid when the law or the clock has changed since.
+    async fn require_resubmission(&self, spec: &CommandSpec, error: ApiError) -> Result<(), ApiError> {
         match self.find_row(&spec.id, None).await {
             Ok(stored) if stored.get_spec() == *spec => Ok(()),
             Ok(_) | Err(ApiError::NotFound(_)) => Err(error),

@@ -439,3 +439,37 @@ fn old_gap_and_a_dead_controller_hold_neither_other_aircraft_nor_an_undated_gene
     });
     assert!(frame_count.is_some_and(|count| count < VALIDITY_FRAMES + 170), "{frame_count:?}");
 }
+
+/// Returns whether a leader that starts `outage_ms` after a command's acceptance, on a wall clock that has gone back by
+/// `step_ms`, signs a new version. The time to live is 10 s.
+fn is_resumed_after_clock_step(is_signed: bool, outage_ms: i64, step_ms: u64) -> bool {
+    let mut gateway = TestGateway::with_complete_journal();
+    let submission = Submission::new(create_spec("drop", ReleaseCargo), 10_000, gateway.get_unix_ms() + step_ms);
+    let unsigned = CommandRecord { generation: Some(1), ..CommandRecord::from(&submission) };
+    gateway.submit_command(submission);
+    let first_version = gateway.get_signed("drop").unwrap();
+    gateway.now_ns += outage_ms * MILLISECOND_NS;
+    let journal = complete_journal(JournalSummary {
+        open: vec![if is_signed { gateway.journal["drop"].clone() } else { unsigned }],
+        now_unix_ms: gateway.get_unix_ms(),
+        ..JournalSummary::default()
+    });
+    gateway.uplink = Uplink::new(create_config(Process::GATEWAY), journal, gateway.now_ns);
+    gateway.wait_until(|gateway| gateway.get_signed("drop").is_some_and(|body| body != first_version)).is_some()
+}
+
+#[test]
+fn p3_wall_clock_that_has_gone_back_does_not_resume_an_expired_command() {
+    for is_signed in [false, true] {
+        assert!(is_resumed_after_clock_step(is_signed, 8000, 0), "is_signed: {is_signed}");
+        assert!(!is_resumed_after_clock_step(is_signed, 25_000, 60_000), "is_signed: {is_signed}");
+    }
+    assert!(!is_resumed_after_clock_step(true, 25_000, 22_000));
+}
+
+/// An expected failure (journal/bug-474-earlier-clock-prolongs-command.md).
+#[test]
+#[should_panic(expected = "the expired command is not signed")]
+fn p3_unsigned_command_expires_although_the_wall_clock_has_gone_back_by_less_than_its_age() {
+    assert!(!is_resumed_after_clock_step(false, 25_000, 22_000), "the expired command is not signed");
+}
