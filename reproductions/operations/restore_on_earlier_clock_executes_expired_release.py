@@ -5,8 +5,8 @@ Steps, with a single gateway on a host of its own. The aircraft flies throughout
 2. `gerrow backup` runs, and the gateway's host stops. The link returns.
 3. The backup is restored into an empty data directory. `--restart` keeps the directory instead.
 4. 25 s after the issue, the gateway starts on a wall clock that is 60 s behind.
---small-step: the clock is 22 s behind, and so after the issue. --unsigned: the same, and the link has been down for 1 s
-when the release is accepted, so it is never signed. Only that case is open (bug 474).
+--small-step: the clock is 22 s behind, and so after the issue. --unsigned: the same, and the aircraft has been
+silent for 1 s when the release is accepted, so it is never signed. Only that case is open (bug 474).
 With --control the vDSO is redirected too, with an offset of 0.
 
 Promises API-4 (never after `ttl_ms`) and OPS-9 (any wall clocks).
@@ -44,7 +44,8 @@ def test_expired_release(binary: str) -> str | None:
         fleet.wait_for_flight()
         execute_action(gateway_host, 0, "turn", "set-heading", value=45)
         time.sleep(3)
-        drop_packets(f"from {gateway_host} to {onboard_host}")
+        source_host, target_host = (onboard_host, gateway_host) if IS_UNSIGNED else (gateway_host, onboard_host)
+        drop_packets(f"from {source_host} to {target_host}")
         time.sleep(1 if IS_UNSIGNED else 0)
         issue_time_s = time.time()
         status, reply = post_action(gateway_host, 0, "drop", "release-cargo", 0, issued_at_ms=int(issue_time_s * 1000))
