@@ -7,7 +7,14 @@ With --control it keeps both. Promise: B2 (a lost command is reported by its ID)
 from deployment import get_json, require_setup
 from fault_injection import DROP_RULE_PRIORITY, drop_packets, run_ip
 from operations_support import change_fleet
-from operator_procedures import IS_CONTROL, ReconfigurableDeployment, execute_action, list_addresses, post_action, run_isolated
+from operator_procedures import (
+    IS_CONTROL,
+    ReconfigurableDeployment,
+    execute_action,
+    list_addresses,
+    post_action,
+    run_isolated,
+)
 
 from fleet import wait_until
 

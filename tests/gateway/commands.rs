@@ -181,3 +181,25 @@ fn issue_time_in_the_future_is_an_error_only_for_a_new_command() {
     assert_eq!(submit_command("drop").unwrap(), command);
     assert_eq!(get_http_status(submit_command("new")), 400);
 }
+
+#[test]
+fn open_command_of_a_removed_aircraft_is_unknown_and_is_not_resumed() {
+    let mut fleet = Fleet::start_processes(2);
+    assert_eq!(fleet.run_uplink(1, "first", "release-cargo", None).state, CommandState::Executed);
+    let pause = fleet.pause_processes(1, &Process::CHANNELS);
+    let request = CommandRequest { ttl_ms: Some(120_000), ..create_request("drop", "release-cargo", None) };
+    assert!(!fleet.client.submit_command(1, &request, Duration::ZERO).unwrap().has_outcome());
+    fleet.kill_supervisor();
+    // The paused processes must not run again before the kernel has killed them.
+    std::mem::forget(pause);
+    let get_state = |fleet: &Fleet| Some(fleet.client.fetch_json::<Value>("/v1/commands/drop").ok()?["state"].take());
+    fleet.aircraft_count = 1;
+    fleet.restart_fleet(|_| ());
+    wait_until("the state `unknown`", || get_state(&fleet).filter(|state| state == "unknown"));
+    fleet.aircraft_count = 2;
+    fleet.restart_fleet(|_| ());
+    fleet.wait_until_flying();
+    assert_eq!(fleet.run_uplink(1, "second", "release-cargo", None).state, CommandState::Executed);
+    let state = get_state(&fleet).unwrap();
+    assert!(state == "unknown" || state == "refused", "{state}");
+}

@@ -26,7 +26,8 @@ pub struct Fleet {
     pub address: String,
     pub client: Client,
     supervisor: Child,
-    aircraft_count: u32,
+    /// A change applies at the next restart.
+    pub aircraft_count: u32,
 }
 
 /// Also returns the gateway's address.

@@ -4,7 +4,8 @@
 //! epoch, may follow the loss of a disk.
 
 use gerrow_protocol::config::{BootId, NodeConfig};
-use gerrow_protocol::uplink::{GapCause, JournalSummary, MAX_ISSUE_LEAD_MS, Uplink};
+use gerrow_protocol::uplink::{CommandRecord, GapCause, JournalSummary, MAX_ISSUE_LEAD_MS, Uplink};
+use gerrow_record::{CommandState, RejectionCause};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::{print_warning, watchdog};
 
@@ -14,6 +15,7 @@ use super::routes::RouteTable;
 use super::{Committer, Driver, Slot, UplinkNode};
 use crate::api::read_unix_time_ms;
 use crate::events::{AlertLatch, Collector, ReplicaReporter};
+use crate::journal::Change;
 use crate::operators;
 use crate::replication::get_epoch;
 
@@ -23,6 +25,18 @@ fn create_uplink(config: NodeConfig, summary: JournalSummary) -> Uplink {
     let now_ns = read_monotonic_ns();
     let summary = JournalSummary { now_unix_ms: read_unix_time_ms(), issue_lead_ms: MAX_ISSUE_LEAD_MS, ..summary };
     Uplink::new(config, summary, now_ns)
+}
+
+/// Returns the row of an open command whose aircraft this gateway no longer serves. It is settled if that returns.
+fn abandon_command(record: CommandRecord) -> CommandRecord {
+    CommandRecord {
+        state: CommandState::Unknown,
+        reason: Some("this gateway no longer serves its aircraft".into()),
+        bound_frame: None,
+        rejection_cause: record.rejection_cause.or(Some(RejectionCause::GatewayRestarted)),
+        generation: None,
+        ..record
+    }
 }
 
 impl<N: UplinkNode> Driver<'_, N> {
@@ -69,6 +83,12 @@ impl<N: UplinkNode> Driver<'_, N> {
             slot.remove_confirmed_ids();
             self.slots.push(slot);
         }
+        for (aircraft, records) in open_commands {
+            for record in records.into_iter().filter(|record| record.state != CommandState::Unknown) {
+                let record = Box::new(abandon_command(record));
+                self.effects.committer.add_write(aircraft, record.spec.id.clone(), Change::Record(record));
+            }
+        }
         // The last leader may have died between a commit and its events. A client may see a state twice, too.
         for command in view.list_unrecorded_changes()? {
             if self.gateway.get_aircraft_range().contains(&command.aircraft) {
@@ -93,7 +113,7 @@ impl<N: UplinkNode> Driver<'_, N> {
 mod tests {
     use gerrow_protocol::keys::derive_key_rings;
     use gerrow_protocol::node::{Action, Node, Outbox};
-    use gerrow_protocol::uplink::{CommandRecord, Submission};
+    use gerrow_protocol::uplink::Submission;
     use gerrow_record::{CommandAction, CommandSpec, Process, Topology};
 
     use super::*;

@@ -158,7 +158,9 @@ impl<N: UplinkNode> Driver<'_, N> {
         accepted.for_each(|committed| metrics.observe_latencies(std::slice::from_ref(committed)));
         if let Some((batch, start_time)) = &mut commit {
             for Committed { command, first_new_stage, .. } in &applied.commands {
-                self.effects.record_client_events(command, *first_new_stage);
+                if self.gateway.get_aircraft_range().contains(&command.aircraft) {
+                    self.effects.record_client_events(command, *first_new_stage);
+                }
                 self.recorded_event_id = command.event_id;
             }
             for datagram in batch.datagrams.drain(..) {
