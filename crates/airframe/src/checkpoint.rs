@@ -3,7 +3,7 @@
 //! The file has a page for each [`Slot`], which is overwritten in place and has a checksum. The two synced slots are
 //! used in turn, so a power loss during a write never destroys the last synced checkpoint.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -430,11 +430,15 @@ impl CheckpointWriter {
         let _ = self.threads[write.aircraft as usize % self.threads.len()].0.try_send(write);
     }
 
-    pub fn finish_writes(self) {
+    /// Returns the aircraft whose final checkpoint has been synced.
+    pub fn finish_writes(self) -> BTreeSet<u32> {
         for (sender, thread) in self.threads {
             drop(sender);
             let _ = thread.join();
         }
+        let final_results =
+            self.results.try_iter().filter(|(write, result)| write.checkpoint.is_final && result.is_ok());
+        final_results.map(|(write, _)| write.aircraft).collect()
     }
 }
 

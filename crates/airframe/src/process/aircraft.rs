@@ -59,6 +59,8 @@ pub(super) struct ServedAircraft {
     /// When the airframe's host last sent this replica a checkpoint.
     replicated_ns: Option<i64>,
     local_replica: Option<LocalReplica>,
+    /// The step of the checkpoint that this boot has read from the disk, until `local_replica` has this boot's first.
+    stored_step: Option<u64>,
     file: CheckpointFile,
     state: AirframeState,
     clock: RunningClock,
@@ -83,6 +85,7 @@ impl ServedAircraft {
         let owner = CheckpointOwner { fleet_id: io.config.fleet_id, aircraft: number };
         let file = CheckpointFile::new(&placement.data_directory, owner);
         let (stored, mut local_replica) = (file.read_checkpoint()?, None);
+        let stored_step = stored.as_ref().map(|stored| stored.step);
         let state = if airframe_host == own_index {
             let is_connected = |host_index: &usize| io.connections.contains_key(host_index);
             let find_replica = |process| Some(placement.hosts[process]).filter(is_connected);
@@ -116,6 +119,7 @@ impl ServedAircraft {
             session: None,
             replicated_ns: None,
             local_replica,
+            stored_step,
             file,
             state,
             clock: RunningClock::new(io.now_ns),
@@ -173,6 +177,7 @@ impl ServedAircraft {
     }
 
     pub fn handle_synced(&mut self, checkpoint: &Checkpoint, io: &mut ProcessIo) {
+        self.local_replica.iter().for_each(|replica| replica.write_synced_step(checkpoint.step));
         if let AirframeState::Remote(replica) = &mut self.state {
             let reply = replica.handle_synced(checkpoint.version);
             io.queue_item(&[self.airframe_host], self.number, &Item::ReplicaReply(reply));
@@ -333,7 +338,10 @@ impl ServedAircraft {
             let placement = &io.config.aircraft[&self.number];
             self.local_replica = self.local_replica.take().or_else(|| open_local_replica(placement, session));
         }
-        self.local_replica.iter().for_each(|replica| replica.write_checkpoint(&checkpoint));
+        if let Some(replica) = &self.local_replica {
+            replica.write_checkpoint(&checkpoint);
+            self.stored_step.take().into_iter().for_each(|step| replica.limit_synced_step(step));
+        }
         self.link.write_checkpoint(&checkpoint);
         if !checkpoint.is_tentative {
             self.queue_write(checkpoint, is_synced, io);

@@ -82,7 +82,8 @@ impl<'a> DeviceProcess<'a> {
         self.aircraft.values_mut().for_each(|aircraft| aircraft.store_final_checkpoint(&mut self.io));
         self.io.flush_connections();
         watchdog::end_work();
-        self.io.writer.finish_writes();
+        let synced_aircraft = self.io.writer.finish_writes();
+        self.aircraft.retain(|number, _| synced_aircraft.contains(number));
         self.aircraft.into_values().for_each(ServedAircraft::remove_local_replica);
     }
 

@@ -41,6 +41,32 @@ fn restart_keeps_the_position_the_hold_and_the_valve() {
     assert_eq!(host.wait_for_quantities(|_| true), last_quantities);
 }
 
+/// Every write fails while the checkpoint's path is a directory.
+#[test]
+fn p2_restart_after_write_errors_keeps_the_valve_and_reports_the_fuel_cut() {
+    let [mut host] = start_hosts(None);
+    host.start_actuator(ReleaseCargo).execute_command(1);
+    let path = host.get_checkpoint_path();
+    let [saved_path, link_path] = ["saved", "link"].map(|extension| path.with_extension(extension));
+    fs::hard_link(&path, &saved_path).unwrap();
+    std::os::unix::fs::symlink(".", &link_path).unwrap();
+    fs::rename(link_path, &path).unwrap();
+    let mut actuator = host.start_actuator(CutFuelValve);
+    assert_eq!(actuator.start_command(2), InProgress);
+    host.start_lane(0).send_output((1000, 0), [0.0, 0.0, 0.35], TIMEOUT_NS);
+    // That takes about 100 steps, and a kill drops at most 64 from a working disk.
+    host.wait_for_quantities(|quantities| quantities.east_m > 300.0 && quantities.running_engine_count == 1.0);
+    host.stop_process();
+    fs::rename(saved_path, path).unwrap();
+    host.start_process();
+    assert_eq!(host.wait_for_quantities(|_| true).running_engine_count, 1.0);
+    let mut later_boot = host.start_actuator(CutFuelValve);
+    wait_until("the execution", || {
+        matches!(later_boot.query_device(2, actuator.id.boot).status, Executed { .. }).then_some(())
+    });
+    assert_eq!(later_boot.query_device(3, actuator.id.boot).status, NotExecuted);
+}
+
 /// Opening a FIFO blocks, as a write to a stalled disk does.
 #[test]
 fn stalled_disk_stops_neither_an_effect_nor_the_outputs() {
