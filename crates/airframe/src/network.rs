@@ -16,7 +16,7 @@ use crate::link::LaneOutput;
 use crate::replication::{ReplicaReply, ReplicaRequest};
 use crate::signals::Quantities;
 
-const WIRE_VERSION: u8 = 3;
+const WIRE_VERSION: u8 = 4;
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 4096;
 /// With the header and the hash, this fits an Ethernet frame. A larger item is sent in fragments.
 const MAX_PACKED_BYTES: usize = 1380;
@@ -373,7 +373,12 @@ mod tests {
         // The second half of one checkpoint follows the first half of another.
         for (step, lost_index, expected) in [(1, Some(1), None), (2, Some(0), None), (3, None, Some(3))] {
             let checkpoint = Some(Box::new(Checkpoint { step, surface: Some(surface.clone()), ..initial.clone() }));
-            let item = Item::ReplicaReply(ReplicaReply::State { boot: 0, checkpoint, is_live: true });
+            let item = Item::ReplicaReply(ReplicaReply::State {
+                boot: 0,
+                checkpoint,
+                is_live: true,
+                boot_order: <_>::default(),
+            });
             sender.connection.queue_item(&sender.socket, 0, 0, &item);
             sender.connection.flush_items(&sender.socket, 0);
             let mut received_step = None;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use gerrow_law::surface::Freshness;
 
 use crate::checkpoint::Checkpoint;
-use crate::replication::Quorums;
+use crate::replication::{BootOrder, Quorums};
 
 /// Without proof a command in flight stays `unknown`, so a slow host gets this long once the aircraft could fly.
 const UNPROVEN_TIMEOUT_NS: i64 = 1_500_000_000;
@@ -40,6 +40,8 @@ pub(crate) struct Recovery {
     initial: Checkpoint,
     /// By host, each with whether it is live.
     replies: BTreeMap<usize, (Option<Checkpoint>, bool)>,
+    /// Merged from all replies.
+    pub boot_order: BootOrder,
     /// Since when the hosts that have replied have allowed a flight.
     majority_ns: Option<i64>,
 }
@@ -47,7 +49,7 @@ pub(crate) struct Recovery {
 impl Recovery {
     /// `initial` is used if no host has a checkpoint.
     pub fn new(quorums: Quorums, local: LocalCopies, initial: Checkpoint) -> Self {
-        Self { quorums, local, initial, replies: BTreeMap::new(), majority_ns: None }
+        Self { quorums, local, initial, replies: BTreeMap::new(), boot_order: BootOrder::default(), majority_ns: None }
     }
 
     pub fn handle_state(&mut self, host_index: usize, checkpoint: Option<Checkpoint>, is_live: bool) {
@@ -91,14 +93,22 @@ impl Recovery {
         if let Some(last) = self.local.shared.as_ref().or(self.local.successor.as_ref().filter(is_newest)) {
             return Some((last, Proof::Local));
         }
+        // A boot with a read quorum of its own comes first, since a later one that never acted may have had no proof.
+        let copy = self.find_replicated(&BootOrder::default()).or_else(|| self.find_replicated(&self.boot_order))?;
+        Some((copy, Proof::Replicas))
+    }
+
+    /// Returns the newest copy for which a read quorum of live replicas has only its boot, or earlier ones in `boot_order`.
+    fn find_replicated(&self, boot_order: &BootOrder) -> Option<&Checkpoint> {
         // A later boot that had acted would have replaced the checkpoint of one of these replicas.
         let has_read_quorum = |copy: &&Checkpoint| {
+            let boots = boot_order.list_boots_through(copy.version.boot);
             self.quorums.is_read_quorum(|host_index| {
-                matches!(self.replies.get(&host_index), Some((Some(held), true)) if held.version.boot == copy.version.boot)
+                matches!(self.replies.get(&host_index), Some((Some(held), true)) if boots.contains(&held.version.boot))
             })
         };
         let copies = self.iter_copies().filter(|_| self.quorums.has_barriers()).filter(has_read_quorum);
-        Some((copies.max_by_key(|copy| copy.version)?, Proof::Replicas))
+        copies.max_by_key(|copy| copy.version)
     }
 
     fn prepare_checkpoint(&self, proven: Option<(&Checkpoint, Proof)>) -> (Checkpoint, Freshness) {
@@ -215,6 +225,24 @@ mod tests {
             assert_eq!((reply.status, reply.is_mark_unproven, freshness), expected, "case {index}");
             let is_surface_unproven = checkpoint.surface.unwrap().is_mark_unproven || freshness != Freshness::Current;
             assert_eq!(is_surface_unproven, reply.is_mark_unproven, "case {index}");
+        }
+    }
+
+    #[test]
+    fn p2_replicas_of_two_boots_prove_the_later_reader_whatever_its_generation() {
+        for (edges, is_second_live, expected_boot) in [
+            (&[][..], true, None),
+            (&[(1, 2)], true, Some(2)),
+            (&[(1, 2)], false, None),
+            (&[(2, 1)], true, Some(1)),
+            (&[(1, 3), (3, 2)], true, Some(2)),
+            (&[(1, 3), (2, 3)], true, None),
+        ] {
+            let mut recovery = create_recovery(LocalCopies::default());
+            recovery.handle_state(1, Some(create_checkpoint(1)), true);
+            recovery.handle_state(2, Some(create_checkpoint(2)), is_second_live);
+            edges.iter().for_each(|&(writer, reader)| recovery.boot_order.record_read(writer, reader));
+            assert_eq!(recovery.find_proven().map(|(copy, _)| copy.version.boot), expected_boot, "{edges:?}");
         }
     }
 

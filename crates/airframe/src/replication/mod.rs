@@ -6,6 +6,7 @@
 //!   its checkpoint. That takes a round trip and no disk. The physics waits for at most [`STALL_TIMEOUT_NS`].
 //! - An effect's outcome is reported only once this host and a write quorum have synced it.
 
+mod boot_order;
 mod quorum;
 mod replica;
 mod writer;
@@ -16,6 +17,7 @@ use gerrow_law::driver::{DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
 use gerrow_law::surface::{Freshness, Surface};
 use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet};
 
+pub(crate) use self::boot_order::BootOrder;
 pub(crate) use self::quorum::Quorums;
 pub(crate) use self::replica::{Replica, ReplicaReply, ReplicaRequest};
 use self::writer::ReplicaWriter;
@@ -201,13 +203,14 @@ impl ReplicatedAirframe {
         actions: &mut Vec<AirframeAction>,
     ) {
         match reply {
-            ReplicaReply::State { boot, checkpoint, is_live } if boot == self.version.boot => {
+            ReplicaReply::State { boot, checkpoint, is_live, boot_order } if boot == self.version.boot => {
                 let final_copy =
                     checkpoint.as_ref().filter(|copy| copy.version.boot == boot && !copy.stopped_actuators.is_empty());
                 self.final_copies.extend(final_copy.map(|copy| (host_index, copy.clone())));
                 let is_read = match (&mut self.state, checkpoint) {
                     (State::Recovering(recovery), checkpoint) => {
                         recovery.handle_state(host_index, checkpoint.map(|checkpoint| *checkpoint), is_live);
+                        recovery.boot_order.merge_edges(boot_order);
                         true
                     }
                     (State::Running(_), None) => true,

@@ -3,6 +3,7 @@
 use gerrow_record::ProcessSet;
 use serde::{Deserialize, Serialize};
 
+use super::BootOrder;
 use crate::checkpoint::{Checkpoint, Version};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub(crate) enum ReplicaReply {
         checkpoint: Option<Box<Checkpoint>>,
         /// Whether an airframe has sent `checkpoint` to this process. One from the disk may be a restored copy.
         is_live: bool,
+        boot_order: BootOrder,
     },
     /// The numbers are those of checkpoints of `boot`, or 0.
     Acknowledgement { boot: u64, received_number: u64, synced_number: u64 },
@@ -35,7 +37,7 @@ pub(crate) enum ReplicaReply {
 impl ReplicaReply {
     /// Gives the airframe the result of [`Replica::create_final_copy`], so that it outlasts this host's disk.
     pub fn from_final_copy(copy: Box<Checkpoint>) -> Self {
-        Self::State { boot: copy.version.boot, checkpoint: Some(copy), is_live: false }
+        Self::State { boot: copy.version.boot, checkpoint: Some(copy), is_live: false, boot_order: <_>::default() }
     }
 }
 
@@ -46,20 +48,31 @@ pub(crate) struct Replica {
     checkpoint: Option<Box<Checkpoint>>,
     is_live: bool,
     reader_boot: Option<u64>,
+    boot_order: BootOrder,
     /// Of the last write that this process has synced.
     synced: Option<Version>,
 }
 
 impl Replica {
     pub fn new(stored: Option<Checkpoint>) -> Self {
-        Self { checkpoint: stored.map(Box::new), is_live: false, reader_boot: None, synced: None }
+        Self {
+            checkpoint: stored.map(Box::new),
+            is_live: false,
+            reader_boot: None,
+            boot_order: <_>::default(),
+            synced: None,
+        }
     }
 
     pub fn handle_request(&mut self, request: ReplicaRequest) -> (ReplicaReply, Option<DiskWrite>) {
         match request {
             ReplicaRequest::Read { boot } => {
                 self.reader_boot = Some(boot);
-                (ReplicaReply::State { boot, checkpoint: self.checkpoint.clone(), is_live: self.is_live }, None)
+                if let Some(held) = self.checkpoint.as_ref().filter(|_| self.is_live) {
+                    self.boot_order.record_read(held.version.boot, boot);
+                }
+                let (checkpoint, boot_order) = (self.checkpoint.clone(), self.boot_order.clone());
+                (ReplicaReply::State { boot, checkpoint, is_live: self.is_live, boot_order }, None)
             }
             ReplicaRequest::Write { checkpoint, sync_number, .. } => {
                 let (version, held_version) = (checkpoint.version, self.checkpoint.as_ref().map(|held| held.version));

@@ -139,6 +139,72 @@ fn run_any_faults(mut flight: Flight, inject_physics_fault: fn(&mut Flight)) {
     assert!(flight.is_idle() && matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
 }
 
+/// Restores every link, once the last boot's requests have been delivered or dropped.
+fn restart_airframe(flight: &mut Flight, restart: Restart) {
+    flight.world.stop_host(AIRFRAME_HOST, restart);
+    flight.advance_step();
+    flight.world.cuts.clear();
+    flight.world.start_host(AIRFRAME_HOST);
+}
+
+/// Cuts the airframe host's power, and then again after each boot, whose checkpoints reach only its entry of
+/// `reachable_hosts`. The next start must have proof.
+fn check_proof_after_partial_writes(placement: Placement, reachable_hosts: &[&[usize]]) {
+    let mut flight = start_flight(0, placement);
+    let first_epoch = flight.report.as_ref().unwrap().known_epochs.first;
+    flight.execute_command(ReleaseCargo);
+    for hosts in reachable_hosts {
+        restart_airframe(&mut flight, Restart::KeptDisk);
+        flight.advance_until(|flight| flight.world.airframe.as_ref().unwrap().is_running());
+        cut_links(&mut flight.world, (1..=6).filter(|host| !hosts.contains(host)));
+        flight.advance_time(300);
+    }
+    restart_airframe(&mut flight, Restart::KeptDisk);
+    flight.advance_time(200);
+    assert_eq!(flight.report.as_ref().unwrap().known_epochs.first, first_epoch, "the start has no proof");
+    assert_eq!(query_lost_actuation(&mut flight), NotExecuted);
+}
+
+#[test]
+fn p2_start_has_proof_whichever_replicas_the_previous_boot_has_reached() {
+    for host_mask in 0..64 {
+        let hosts = Vec::from_iter((1..=6).filter(|host| host_mask >> (host - 1) & 1 == 1));
+        check_proof_after_partial_writes(SEPARATE_HOST, &[&hosts]);
+    }
+}
+
+#[test]
+fn p2_start_on_an_onboard_host_has_proof_if_the_previous_boot_has_reached_one_replica() {
+    check_proof_after_partial_writes(FIVE_HOSTS, &[&[1]]);
+}
+
+#[test]
+fn p2_start_has_proof_if_one_group_of_replicas_has_three_boots() {
+    check_proof_after_partial_writes(SEPARATE_HOST, &[&[1], &[2]]);
+}
+
+#[test]
+fn p2_no_answer_is_wrong_if_each_boot_reads_and_writes_other_replicas() {
+    run_seeds(60, |seed| {
+        let mut flight = start_flight(seed, BARRIER_PLACEMENTS[seed as usize % BARRIER_PLACEMENTS.len()]);
+        let cut_random_links = |world: &mut World, probability| {
+            let hosts = Vec::from_iter((1..=6).filter(|_| world.random.random_bool(probability)));
+            cut_links(world, hosts);
+        };
+        for _ in 0..40 {
+            let restart = *RESTARTS.choose(&mut flight.world.random).unwrap();
+            restart_airframe(&mut flight, restart);
+            cut_random_links(&mut flight.world, 0.2);
+            let deadline_ns = flight.world.now_ns + 1_600_000_000;
+            flight.advance_until(|Flight { world, .. }| {
+                world.airframe.as_ref().unwrap().is_running() || world.now_ns >= deadline_ns
+            });
+            cut_random_links(&mut flight.world, 0.5);
+            run_load(&mut flight, 200, |_| {});
+        }
+    });
+}
+
 #[test]
 fn p2_effect_is_not_reported_from_the_airframe_s_disk_alone() {
     let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
