@@ -193,7 +193,9 @@ impl RealTimeAirframe {
         let (session, step) = if step > MAX_STEP { (session.wrapping_add(1), 0) } else { (session, step) };
         let unsent_step = unsent_step.filter(|_| external.is_some());
         let stale_step = checkpoint.stale_step.filter(|_| external.is_some());
-        external.iter_mut().filter(|_| stale_step.is_some()).for_each(ExternalPhysics::forget_step);
+        // P2: a boot that reached no replica may have used an inherited effect's step, and the server then ignores its request.
+        let is_step_unknown = stale_step.is_some() || devices.get_unconfirmed_sequence().is_some();
+        external.iter_mut().filter(|_| is_step_unknown).for_each(ExternalPhysics::forget_step);
         external.iter_mut().for_each(|physics| physics.start_timeout(running_ns));
         let mut airframe = Self {
             session,

@@ -132,6 +132,7 @@ fn p2_failure_of_an_earlier_boot_s_effect_is_no_proof() {
     for (is_restarted, expected) in [(false, ExecutionStatus::Failed), (true, ExecutionStatus::Unknown)] {
         let (airframe, mut actions, _) = release_cargo(true);
         let mut airframe = if is_restarted { resume_airframe(*airframe.create_checkpoint(false)) } else { airframe };
+        answer_step(&mut airframe, FIRST_STEP);
         airframe.poll_timers(<_>::default(), &mut actions);
         let (step, quantities) = (get_first_effect_step(&airframe), Quantities::default());
         let reply = json!({"version": 1, "session": 0, "step": step, "failed_effect": 1, "quantities": quantities});
@@ -166,6 +167,7 @@ fn p3_effect_of_an_earlier_boot_is_recorded_before_its_confirmation() {
     for (is_restarted, failed_effect) in [(true, None), (true, Some(1)), (false, None)] {
         let (airframe, mut actions) = (release_cargo(true).0, Vec::new());
         let mut airframe = if is_restarted { resume_airframe(*airframe.create_checkpoint(false)) } else { airframe };
+        answer_step(&mut airframe, FIRST_STEP);
         airframe.poll_timers(<_>::default(), &mut Vec::new());
         let mut reply = json!({"version": 1, "session": 0, "step": airframe.step, "quantities": Quantities::default()});
         reply["failed_effect"] = json!(failed_effect);
@@ -199,6 +201,7 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
         let mut actions = Vec::new();
         airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
         assert_eq!(find_stored(&actions, Replication::Barrier).unsent_step, None);
+        answer_step(&mut airframe, physics_step);
         let [step, release_count] = poll_request(&mut airframe);
         assert!(step > FIRST_STEP && release_count == u64::from(expected == executed), "{expected:?}");
         answer_step(&mut airframe, step);
@@ -229,6 +232,8 @@ fn p2_only_the_reply_to_the_probe_can_deny_an_effect_of_an_earlier_boot() {
                 "failed_effect": failed_effect, "applied_effects": applied_effects,
             });
             airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
+            // The first reply after the probe only gives the server's step.
+            answer_step(&mut airframe, step);
             airframe.handle_barrier_passed(<_>::default(), &mut actions);
             airframe.poll_timers(<_>::default(), &mut actions);
         }

@@ -873,6 +873,31 @@ fn p2_effect_that_was_taken_back_is_unknown_if_the_physics_omits_applied_effects
     check_withdrawn_effect(false, Unknown);
 }
 
+/// An expected failure (journal/bug-574-withdrawn-effect-stays-unknown.md).
+#[test]
+#[should_panic = "left: (Unknown, 1)"]
+fn p2_withdrawn_effect_is_denied_without_applied_effects() {
+    check_withdrawn_effect(false, NotExecuted);
+}
+
+/// `physics.step` is raised as by boots that never sent the effect, and whose checkpoints reached no replica.
+#[test]
+fn p2_unsent_effect_is_not_confirmed_by_physics_that_already_has_its_step() {
+    for (has_applied_effects, step_count) in (60..70).flat_map(|step_count| [(true, step_count), (false, step_count)]) {
+        let mut flight = start_flight(0, SEPARATE_HOST);
+        (flight.has_setpoints, flight.world.has_applied_effects) = (false, has_applied_effects);
+        flight.execute_command(ReleaseCargo);
+        flight.submit_command(ReleaseCargo);
+        flight.advance_until(|flight| flight.world.airframe.as_ref().unwrap().is_stalled());
+        flight.lose_actuation();
+        restart_airframe(&mut flight, Restart::EmptyDisk);
+        flight.world.physics.step += step_count;
+        flight.advance_time(1000);
+        assert!(matches!(flight.outcomes[1].1, NotExecuted | Unknown), "step_count {step_count}");
+        assert_eq!(get_levels(&flight).1, 1);
+    }
+}
+
 fn check_withdrawn_effect(has_applied_effects: bool, expected: ExecutionStatus) {
     let mut flight = start_flight(0, SEPARATE_HOST);
     (flight.has_setpoints, flight.world.has_applied_effects) = (false, has_applied_effects);
