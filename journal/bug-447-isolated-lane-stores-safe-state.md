@@ -1,8 +1,15 @@
-# Bug 447: a lane that only the gateway hears causes a false `safe_state_entered`
+# Bug 447: a lane that only the gateway heard caused a false `safe_state_entered`
 
-**Found by** a model that tested the core under faults. It stays **open**; `lane_that_only_the_gateway_hears_proves_no_safe_state` is expected to fail. The partition is that of [bug 442](bug-442-isolated-lane-inflates-missed-count.md).
+**Found by** a model that tested the core under faults. The partition is that of [bug 442](bug-442-isolated-lane-inflates-missed-count.md).
 
-**Cause.** One lane's word proves the safe state if another lane is down, and a lane that the gateway doesn't hear counts as down.
+**Cause.** One lane's word proved the safe state if another lane was down, and a lane that the gateway didn't hear counted as down.
 
-**Why it stays.** During the partition, the gateway gets the same messages as if the other hosts had died, and then the safe state is real and no further lane will ever report it. So the event is either false in one case or missing
-in the other. It could be corrected once the other lanes are heard, but a stored event can't be withdrawn. That was not built.
+**Fix.** That inference is removed. A lane now says when the surface itself has confirmed its safe state, by a report of it or of a later epoch, and that suffices alone.
+
+We had argued that no fix exists, since the gateway gets the same messages as if the other hosts had died. That holds only while the surface is unreachable: its next epoch tells the two apart, and the event can wait for it.
+
+**Tests.** `lane_that_only_the_gateway_hears_proves_no_safe_state`, `single_lane_proves_the_safe_state_once_the_surface_has_confirmed_it` and `isolated_lane_confirms_only_a_safe_state_that_the_surface_has_entered`.
+`isolated_lane_inflates_missed_count` now fails on the event too.
+
+**Cost.** One more observation for each lane and safe state. If the surface and two lanes are all lost, the event is stored only when one of them returns. The status does not wait: it is critical, with the cause
+"the surface does not report, so its output is unknown".

@@ -53,7 +53,8 @@ def test_isolated_lane_inflates_missed_count(binary: str) -> str | None:
             raise RuntimeError("the physics got the safe output")
         summary = f"missed_frame_count at the start, after the partition, a failover and a restart: {counts}; {causes}"
         print(summary)
-        return summary if counts[1] - counts[0] > 100 or counts != sorted(counts) else None
+        has_safe_state = any(event["kind"] == "safe_state_entered" for event in events)
+        return summary if counts[1] - counts[0] > 100 or counts != sorted(counts) or has_safe_state else None
 
 
 run_main(test_isolated_lane_inflates_missed_count)

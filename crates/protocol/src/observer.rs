@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use gerrow_record::{Event, Frame, Process, ProcessSet, Role, Topology};
+use gerrow_law::surface::SurfaceReport;
+use gerrow_record::{Epoch, Event, Frame, Process, ProcessSet, Role, Topology};
 
 use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::config::BootId;
@@ -58,6 +59,10 @@ pub struct Observer {
     /// The frame after the last output before this boot. A lane's own marks may begin much later.
     outage_start: Option<Frame>,
     boots: [Option<BootId>; Process::PEER_COUNT],
+    /// The latest epoch that the surface has reported to this boot, whether it has moved in it, and the fencing token.
+    surface_state: Option<(Epoch, bool, u64)>,
+    /// Whether the current safe state has its `SafeStateConfirmed`.
+    is_safe_state_confirmed: bool,
     /// A leaky bucket for each subject, which loses 1 in each frame.
     bucket_levels: [u16; Process::PEER_COUNT],
     /// The subjects of each condition whose start the bucket has not yet admitted.
@@ -80,9 +85,14 @@ impl Observer {
 
     pub fn observe_message(&mut self, sender: Process, message: &Message, frame: Frame) {
         self.frame = self.frame.and(Some(frame));
+        // A sensor without measurements still answers probes.
+        let mut ends_silence =
+            !matches!((self.process.get_role(), sender.get_role()), (Role::Channel(_), Role::Sensor(_)));
         match message {
+            Message::Sample(_) => ends_silence = true,
             Message::ClockProbe { boot, .. } | Message::ClockReply { boot, .. } if self.process.is_computer() => {
                 let is_restart = self.boots[sender.get_index()].replace(*boot).is_some_and(|known| known != *boot);
+                ends_silence |= is_restart;
                 if is_restart && self.admit_observation(sender) {
                     self.add_observation(frame, sender, Booted(*boot));
                 } else if is_restart && self.frame.is_some() {
@@ -98,9 +108,11 @@ impl Observer {
             }
             _ => {}
         }
-        self.silences[sender.get_index()] = None;
         self.unheard_frame_counts[sender.get_index()] = 0;
-        self.set_condition(Silent, sender, false, frame);
+        if ends_silence {
+            self.silences[sender.get_index()] = None;
+            self.set_condition(Silent, sender, false, frame);
+        }
     }
 
     /// Called in each poll while the clock is synchronized.
@@ -149,6 +161,33 @@ impl Observer {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Ignores a report that the surface may have sent to an earlier `boot`, and one that another has overtaken.
+    pub fn observe_surface_report(&mut self, report: &SurfaceReport, boot: BootId, frame: Frame) {
+        let grant = self.process.get_lane().and_then(|lane| report.grants[lane]);
+        let Some(grant) = grant.filter(|grant| grant.boot == boot.0) else { return };
+        let (previous, state) = (self.surface_state, (report.epoch, !report.is_safe(), grant.fencing_token));
+        if Some(state) <= previous {
+            return;
+        }
+        self.surface_state = Some(state);
+        let previous_epoch = previous.map(|(epoch, ..)| epoch).or(report.summary.map(|summary| summary.epoch));
+        let epoch_gap = previous_epoch.map_or(0, |epoch| report.epoch.0.saturating_sub(epoch.0));
+        if epoch_gap > 0 {
+            self.confirm_safe_state(frame);
+        }
+        let is_fenced = previous.is_none_or(|(.., fencing_token)| fencing_token != grant.fencing_token);
+        if is_fenced && epoch_gap >= ObservedChange::MIN_RESTART_EPOCH_GAP {
+            self.add_observation(frame, self.process, SurfaceRestarted(report.epoch));
+        }
+    }
+
+    fn confirm_safe_state(&mut self, frame: Frame) {
+        if !self.subjects[SafeState as usize].is_empty() && !std::mem::replace(&mut self.is_safe_state_confirmed, true)
+        {
+            self.add_observation(frame, self.process, SafeStateConfirmed);
         }
     }
 
@@ -273,6 +312,12 @@ impl Observer {
             self.subjects[condition as usize].insert_process(subject);
             self.deferred_subjects[condition as usize].remove_process(subject);
             self.add_observation(frame, subject, Entered(condition));
+            if condition == SafeState {
+                self.is_safe_state_confirmed = false;
+                if self.surface_state.is_some_and(|(_, has_moved, _)| !has_moved) {
+                    self.confirm_safe_state(frame);
+                }
+            }
         } else if self.frame.is_some() {
             self.deferred_subjects[condition as usize].insert_process(subject);
         }

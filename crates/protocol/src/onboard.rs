@@ -161,6 +161,13 @@ impl Node for OnboardNode {
         let synchronized = context.get_clock().is_synchronized();
         let action_count = context.outbox.actions.len();
         self.observer.observe_message(sender, &message, context.get_frame());
+        if let (Role::DiscreteActuator, Message::Heartbeat(heartbeat)) = (sender.get_role(), &message)
+            && heartbeat.silent_peers.has_any(context.get_process())
+        {
+            // The peers would report this controller as silent until their next clock rounds, in up to 8 s.
+            let probe = Message::ClockProbe { nonce: 0, boot: context.endpoint.boot };
+            context.send_message(context.get_topology().iter_onboard(), &probe);
+        }
         match message {
             Message::ClockProbe { nonce, boot } => {
                 context.endpoint.peer_boots[sender.get_index()] = Some(boot);
@@ -216,7 +223,9 @@ impl Node for OnboardNode {
 
     fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
         let action_count = outbox.actions.len();
-        self.machine.as_machine().handle_surface_report(report, &mut Context::new(&mut self.endpoint, now_ns, outbox));
+        let mut context = Context::new(&mut self.endpoint, now_ns, outbox);
+        self.machine.as_machine().handle_surface_report(report, &mut context);
+        self.observer.observe_surface_report(report, context.endpoint.boot, context.get_frame());
         self.observer.observe_actions(&outbox.actions[action_count..]);
     }
 

@@ -90,6 +90,17 @@ impl<N: UplinkNode> Driver<'_, N> {
             let state = StoredValue::encode_json(ReplicaReporter::STATE_KEY.into(), &self.replica_reporter.reported);
             self.effects.committer.add_edit(ValueEdit::Put(vec![state]), None);
         }
+        if self.replica_reporter.boots.is_none() {
+            // The next call repeats a failed read.
+            let boots = self.reader.begin_read().and_then(|view| view.decode_value(ReplicaReporter::BOOTS_KEY));
+            self.replica_reporter.boots = boots.ok().map(Option::unwrap_or_default);
+        }
+        let boots = self.effects.group.view.borrow().boots.clone();
+        if let Some(events) = self.replica_reporter.observe_boots(&replicas, &boots, aircraft, now_unix_us) {
+            self.effects.committer.add_events(events, None);
+            let state = StoredValue::encode_json(ReplicaReporter::BOOTS_KEY.into(), &self.replica_reporter.boots);
+            self.effects.committer.add_edit(ValueEdit::Put(vec![state]), None);
+        }
     }
 
     pub(super) fn acknowledge_alert(

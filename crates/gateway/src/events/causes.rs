@@ -5,7 +5,7 @@ use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Topology};
 
 use super::EventKind;
 
-const UNKNOWN_CAUSE: &str = "actuator:surfaces was paused, or got no voted output from controller:0 or controller:1";
+const UNKNOWN_CAUSE: &str = "actuator:surfaces was paused, could not reach its surface, or got no voted output from controller:0 or controller:1";
 
 pub fn format_process(topology: Topology, process: Process) -> String {
     match process.get_lane().filter(|_| topology != Topology::ONE_LANE) {

@@ -319,6 +319,7 @@ impl Collector {
                 }
             }
         }
+        self.state.correlator.discard_future_evictions(convert_time(now_ns));
         due.sort_by_key(|&(sort_key, ..)| sort_key);
         for (_, observer, observation) in due {
             if (observer, observation.subject) == (Process::GATEWAY, Process::GATEWAY) {

@@ -7,14 +7,18 @@ use gerrow_protocol::SAFE_STATE_MISSED_FRAMES;
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::message::{Condition, Observation, ObservedChange};
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health};
-use gerrow_record::{Frame, Process, ProcessSet, Role, Topology};
+use gerrow_record::{Epoch, Frame, Process, ProcessSet, Role, Topology};
 use serde::{Deserialize, Serialize};
 
 use super::EventKind;
 use super::causes::{describe_condition, describe_restart, explain_missed_frames, format_process};
 
-/// How many earlier boots, and how many ended silences, are kept for the reports that arrive late.
-const MAX_PAST_OCCURRENCES: usize = 32;
+/// How many boots, and how many ended silences, are kept for the reports that arrive late.
+const MIN_PAST_OCCURRENCES: usize = 32;
+/// The same while a computer is unheard. It retains as many observations.
+const MAX_PAST_OCCURRENCES: usize = 256;
+/// The computers that hear a process see its boot within this many frames of each other.
+const BOOT_TOLERANCE_FRAMES: u64 = 50;
 /// Two observers' first frames of one silence differ by at most this.
 const SILENCE_START_TOLERANCE_FRAMES: u64 = 5;
 
@@ -41,6 +45,9 @@ struct Report {
     frame: Frame,
     /// Whether its observer has since restarted or been silent, and so may never withdraw it.
     is_orphaned: bool,
+    /// Whether the surface itself has reported this safe state.
+    #[serde(default)]
+    has_surface_report: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,11 +67,22 @@ pub struct Correlator {
     /// By lane: the frame of its latest boot.
     #[serde(default)]
     lane_boot_frames: [Frame; 3],
-    /// The boots that have left `boots`, oldest first.
+    /// The boots that have an event, oldest first.
     #[serde(default)]
-    earlier_boots: Vec<(Process, BootId)>,
+    past_boots: Vec<(Process, BootId, Frame)>,
     #[serde(default)]
     ended_silences: Vec<EndedSilence>,
+    /// By process index: a boot, or a silence, that starts before this frame may have an event and have left those lists.
+    #[serde(default)]
+    evicted_boot_frames: [Frame; Process::PEER_COUNT],
+    #[serde(default)]
+    evicted_silence_frames: [Frame; Process::PEER_COUNT],
+    /// The observers with an `events_lost` for such reports, since all computers were last heard.
+    #[serde(default)]
+    outdated_observers: Vec<Process>,
+    /// The epoch of the surface's latest restart that has an event.
+    #[serde(default)]
+    surface_restart_epoch: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,15 +98,13 @@ struct EndedSilence {
 
 impl EndedSilence {
     fn contains_start(&self, frame: Frame) -> bool {
-        // A single observer may lie, and must not cover the starts of other silences.
-        let end = if self.is_end_proven { self.end } else { self.end.min(self.first + SILENCE_START_TOLERANCE_FRAMES) };
-        (self.first - SILENCE_START_TOLERANCE_FRAMES..end).contains(&frame)
+        (self.first - SILENCE_START_TOLERANCE_FRAMES..self.get_start_limit()).contains(&frame)
     }
-}
 
-fn push_bounded<T>(occurrences: &mut Vec<T>, occurrence: T) {
-    occurrences.push(occurrence);
-    occurrences.drain(..occurrences.len().saturating_sub(MAX_PAST_OCCURRENCES));
+    /// A single observer may lie, and must not cover the starts of other silences.
+    fn get_start_limit(&self) -> Frame {
+        if self.is_end_proven { self.end } else { self.end.min(self.first + SILENCE_START_TOLERANCE_FRAMES) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -114,7 +130,9 @@ fn can_observe(observer: Process, Observation { subject, change, .. }: Observati
         ObservedChange::Booted(_) => observer == subject || observer.is_computer(),
         ObservedChange::Omitted { .. } => observer.is_onboard(),
         ObservedChange::Switchover => observer == subject && matches!(roles.0, Role::Controller(_)),
-        ObservedChange::MissedFrames { .. } => observer == subject && roles.0 == Role::Surfaces,
+        ObservedChange::MissedFrames { .. }
+        | ObservedChange::SafeStateConfirmed
+        | ObservedChange::SurfaceRestarted(_) => observer == subject && roles.0 == Role::Surfaces,
         ObservedChange::Entered(condition) | ObservedChange::Left(condition) => match condition {
             Silent => observer.is_computer() || observer == Process::GATEWAY,
             Excluded => matches!(roles, (Role::Controller(_), Role::Channel(_))),
@@ -151,7 +169,28 @@ impl Correlator {
         let mut add_finding = |kind, cause| findings.push(Finding { frame, kind, process: subject, cause });
         let mut has_moved = false;
         match change {
+            _ if self.may_be_evicted(observer, observation) => {
+                if !self.outdated_observers.contains(&observer) {
+                    self.outdated_observers.push(observer);
+                    let cause =
+                        format!("{observer} reported restarts or silences too late to be told from the stored ones");
+                    findings.push(Finding { frame, kind: EventKind::EventsLost, process: observer, cause });
+                }
+            }
             ObservedChange::Entered(Condition::SafeState) if frame < self.safe_state_end => {}
+            ObservedChange::SafeStateConfirmed => {
+                let own = (create_key(Condition::SafeState), observer);
+                self.reports
+                    .iter_mut()
+                    .for_each(|report| report.has_surface_report |= (report.key, report.observer) == own);
+            }
+            ObservedChange::SurfaceRestarted(epoch) => {
+                if epoch.0.saturating_sub(self.surface_restart_epoch.0) >= ObservedChange::MIN_RESTART_EPOCH_GAP {
+                    self.surface_restart_epoch = epoch;
+                    let cause = describe_restart(Process::AIRFRAME.get_name(), None, frame);
+                    findings.push(Finding { frame, kind: EventKind::Restarted, process: Process::AIRFRAME, cause });
+                }
+            }
             ObservedChange::Entered(condition) => {
                 if condition == Condition::Silent && self.merge_late_silence(topology, observer, observation, findings)
                 {
@@ -161,7 +200,13 @@ impl Correlator {
                 let replaced = self.reports.extract_if(.., |report| (report.key, report.observer) == (key, observer));
                 // The gateway repeats its reports after each interruption of its own.
                 let first_frame = replaced.last().filter(|_| observer == Process::GATEWAY).map(|report| report.frame);
-                self.reports.push(Report { key, observer, frame: first_frame.unwrap_or(frame), is_orphaned: false });
+                self.reports.push(Report {
+                    key,
+                    observer,
+                    frame: first_frame.unwrap_or(frame),
+                    is_orphaned: false,
+                    has_surface_report: false,
+                });
             }
             ObservedChange::Left(Condition::SafeState) => {
                 has_moved = self.withdraw_safe_state(create_key(Condition::SafeState), observer, frame);
@@ -173,7 +218,7 @@ impl Correlator {
                     self.resumed_frames[subject.get_index()] = frame;
                 }
             }
-            ObservedChange::Booted(boot) => match self.confirm_boot(subject, observer, boot) {
+            ObservedChange::Booted(boot) => match self.confirm_boot(subject, observer, boot, frame) {
                 Some(EventKind::Restarted) => {
                     let silence = create_key(Condition::Silent);
                     let silent_frame = self.iter_reports(silence).map(|report| report.frame).max();
@@ -204,6 +249,38 @@ impl Correlator {
             }
         }
         self.update_confirmed(topology, frame, has_moved, findings);
+        self.evict_occurrences(MAX_PAST_OCCURRENCES);
+    }
+
+    /// Keeps the last `max_count` boots and ended silences.
+    fn evict_occurrences(&mut self, max_count: usize) {
+        for (subject, _, frame) in self.past_boots.drain(..self.past_boots.len().saturating_sub(max_count)) {
+            let evicted_frame = &mut self.evicted_boot_frames[subject.get_index()];
+            *evicted_frame = (*evicted_frame).max(frame + BOOT_TOLERANCE_FRAMES);
+        }
+        let silences = self.ended_silences.drain(..self.ended_silences.len().saturating_sub(max_count));
+        for silence in silences.filter(|silence| silence.observer.is_none()) {
+            let evicted_frame = &mut self.evicted_silence_frames[silence.subject.get_index()];
+            *evicted_frame = (*evicted_frame).max(silence.get_start_limit());
+        }
+    }
+
+    /// Returns whether a computer's `observation` may repeat an occurrence that [`Self::evict_occurrences`] has removed.
+    fn may_be_evicted(&self, observer: Process, Observation { frame, subject, change }: Observation) -> bool {
+        let evicted_frames = match change {
+            ObservedChange::Booted(_) => &self.evicted_boot_frames,
+            ObservedChange::Entered(Condition::Silent) => &self.evicted_silence_frames,
+            _ => return false,
+        };
+        observer.is_computer() && observer != subject && frame < evicted_frames[subject.get_index()]
+    }
+
+    /// After the aircraft's time has gone back to `frame`, the evicted occurrences must not hide the new ones.
+    pub fn discard_future_evictions(&mut self, frame: Frame) {
+        let evicted_frames = self.evicted_boot_frames.iter_mut().chain(&mut self.evicted_silence_frames);
+        evicted_frames
+            .filter(|evicted| **evicted > frame + BOOT_TOLERANCE_FRAMES)
+            .for_each(|evicted| *evicted = Frame(0));
     }
 
     /// Removes the reports of `key` for which `is_ended` holds, and remembers a silence among them.
@@ -219,10 +296,13 @@ impl Correlator {
             known.subject == key.subject && known.observer.is_none() && known.contains_start(first)
         };
         if observer.is_none() || !self.ended_silences.iter().any(is_known) {
-            push_bounded(
-                &mut self.ended_silences,
-                EndedSilence { subject: key.subject, first, end, is_end_proven: observer.is_none(), observer },
-            );
+            self.ended_silences.push(EndedSilence {
+                subject: key.subject,
+                first,
+                end,
+                is_end_proven: observer.is_none(),
+                observer,
+            });
         }
     }
 
@@ -277,7 +357,7 @@ impl Correlator {
         true
     }
 
-    /// Drops the orphaned reports that the current `status` contradicts.
+    /// Drops the orphaned reports that the current `status` contradicts. No observation may be pending.
     pub fn expire_reports(
         &mut self,
         topology: Topology,
@@ -291,6 +371,10 @@ impl Correlator {
         };
         self.reports.retain(|report| !report.is_orphaned || !is_contradicted(report.key));
         self.update_confirmed(topology, frame, status.mode == AircraftMode::Flying, findings);
+        if status.processes.iter().all(|process| !process.process.is_computer() || process.health != Health::Silent) {
+            self.evict_occurrences(MIN_PAST_OCCURRENCES);
+            self.outdated_observers.clear();
+        }
     }
 
     /// Lanes that were all paused report no safe state, although the surface has entered it by itself.
@@ -310,9 +394,9 @@ impl Correlator {
     }
 
     /// Returns the kind of the boot's event, once.
-    fn confirm_boot(&mut self, subject: Process, observer: Process, boot: BootId) -> Option<EventKind> {
+    fn confirm_boot(&mut self, subject: Process, observer: Process, boot: BootId, frame: Frame) -> Option<EventKind> {
         let known = &mut self.boots[subject.get_index()];
-        if known.contains(&Some(boot)) || self.earlier_boots.contains(&(subject, boot)) {
+        if known.contains(&Some(boot)) || self.past_boots.iter().any(|past| (past.0, past.1) == (subject, boot)) {
             return None;
         }
         self.unconfirmed_boots.retain(|entry| (entry.0, entry.1) != (subject, observer));
@@ -322,9 +406,7 @@ impl Correlator {
             self.unconfirmed_boots.push((subject, observer, boot));
             return None;
         }
-        if let Some(earlier) = known[1] {
-            push_bounded(&mut self.earlier_boots, (subject, earlier));
-        }
+        self.past_boots.push((subject, boot, frame));
         *known = [Some(boot), known[0]];
         Some(if witness_count > 0 || known[1].is_some() { EventKind::Restarted } else { EventKind::Started })
     }
@@ -351,10 +433,11 @@ impl Correlator {
         let is_proven = match key.condition {
             Condition::Silent => observers.has_any(Process::GATEWAY) || observers.count_members() >= 2,
             Condition::SafeState if !has_moved && self.confirmed.contains(&key) => true,
-            // A lane that is cut off believes in a safe state while the other two fly on.
+            // A lane that is cut off believes in a safe state while the other two fly on, also if the gateway hears only it.
             Condition::SafeState => {
-                let absent = self.list_absent(topology, frame, self.confirmed.iter().copied());
-                (observers | absent & ProcessSet::LANES).count_members() as usize >= topology.get_lane_majority()
+                let absent = self.list_absent(topology, frame, std::iter::empty());
+                self.iter_reports(key).any(|report| report.has_surface_report)
+                    || (observers | absent & ProcessSet::LANES).count_members() as usize >= topology.get_lane_majority()
             }
             _ => true,
         };

@@ -1,4 +1,6 @@
-//! Turns lasting changes of the replicas' health into events.
+//! Turns the replicas' restarts, and lasting changes of their health, into events.
+
+use std::collections::BTreeMap;
 
 use gerrow_record::Process;
 
@@ -8,6 +10,11 @@ use crate::api::{ReplicaHealth, ReplicaState};
 
 /// A replica that starts catches up within this time, unless it copies the journal.
 const MIN_DURATION_NS: i64 = 1000 * MILLISECOND_NS;
+/// Two boots that differ by less are of one process, which has downloaded the journal in between.
+const MAX_DOWNLOAD_COUNT: u64 = 1 << 16;
+
+/// By host, the boots of the latest two processes. A delayed status can show the earlier one again.
+pub type ReplicaBoots = BTreeMap<String, [u64; 2]>;
 
 #[derive(Default)]
 pub struct ReplicaReporter {
@@ -15,13 +22,39 @@ pub struct ReplicaReporter {
     pub reported: Vec<ReplicaHealth>,
     /// By replica index, the current health and since when it has held.
     observed: Vec<(ReplicaHealth, i64)>,
+    /// Committed with the restarts' events; `None` until it has been read from the journal.
+    pub boots: Option<ReplicaBoots>,
 }
 
 impl ReplicaReporter {
     pub const STATE_KEY: &str = "events/replicas";
+    pub const BOOTS_KEY: &str = "events/replica-boots";
 
     pub fn new(reported: Vec<ReplicaHealth>) -> Self {
-        Self { reported, observed: Vec::new() }
+        Self { reported, observed: Vec::new(), boots: None }
+    }
+
+    /// Takes the boot of each of `replicas` that is heard. Returns the restarts' events if `self.boots` has changed.
+    pub fn observe_boots(
+        &mut self,
+        replicas: &[ReplicaState],
+        boots: &[Option<u64>],
+        aircraft: u32,
+        now_unix_us: u64,
+    ) -> Option<Vec<AircraftEvent>> {
+        let (known_boots, mut events) = (self.boots.as_mut()?, Vec::new());
+        let host_count = known_boots.len();
+        for (host, boot) in replicas.iter().zip(boots).filter_map(|(replica, &boot)| Some((&replica.host, boot?))) {
+            let known = known_boots.entry(host.clone()).or_insert([boot; 2]);
+            if known.iter().all(|known| known.abs_diff(boot) > MAX_DOWNLOAD_COUNT) {
+                *known = [boot, known[0]];
+                let name =
+                    if replicas.len() > 1 { format!("the gateway's replica on {host}") } else { "the gateway".into() };
+                let cause = format!("{name} started again");
+                events.push(AircraftEvent::new(now_unix_us, aircraft, EventKind::Restarted, Process::GATEWAY, cause));
+            }
+        }
+        (known_boots.len() > host_count || !events.is_empty()).then_some(events)
     }
 
     /// Every event has an aircraft, so these get `aircraft`.

@@ -2,10 +2,12 @@
 
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::message::Condition::{Excluded, SafeState, Silent, StorageFailing};
-use gerrow_protocol::message::ObservedChange::{Booted, Entered, Left, MissedFrames};
+use gerrow_protocol::message::ObservedChange::{
+    Booted, Entered, Left, MissedFrames, SafeStateConfirmed, SurfaceRestarted,
+};
 use gerrow_protocol::message::{Observation, ObservationPage, ObservedChange};
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health};
-use gerrow_record::{Frame, Process, Topology};
+use gerrow_record::{Epoch, Frame, Process, Topology};
 
 use super::EventKind::{EventsLost, FramesMissed, Recovered, Restarted, SafeStateEntered, SafeStateLeft, Started};
 use super::collector::CollectorState;
@@ -63,6 +65,12 @@ impl Fixture {
 
     fn collect_kinds(&mut self) -> Vec<EventKind> {
         self.run_frames(200).into_iter().map(|event| event.kind).collect()
+    }
+
+    /// Includes any process's `EventsLost`.
+    fn collect_kinds_of(&mut self, process: Process, frame_count: u64) -> Vec<EventKind> {
+        let events = self.run_frames(frame_count).into_iter();
+        events.filter(|event| event.process == process || event.kind == EventsLost).map(|event| event.kind).collect()
     }
 
     fn collect_safe_states(&mut self) -> Vec<(EventKind, u64)> {
@@ -394,8 +402,13 @@ fn check_late_restarts(restart_count: u8) {
     let entries =
         Vec::from_iter((0..restart_count).map(|boot| (boot.into(), Process::SENSORS[1], Booted(BootId([boot; 8])))));
     for (observers, expected_count) in [(&CHANNELS[..], restart_count.into()), (&CONTROLLERS[..], 0)] {
+        fixture.status = create_silent_status(if expected_count > 0 { &CONTROLLERS } else { &[] });
         observers.iter().for_each(|&observer| _ = fixture.send_page(observer, &entries));
-        assert_eq!(fixture.collect_kinds(), vec![Restarted; expected_count], "expected_count {expected_count}");
+        assert_eq!(
+            fixture.collect_kinds_of(Process::SENSORS[1], 200),
+            vec![Restarted; expected_count],
+            "expected_count {expected_count}"
+        );
     }
 }
 
@@ -404,9 +417,7 @@ fn late_observers_repeat_no_restart() {
     check_late_restarts(3);
 }
 
-/// Bug 443.
 #[test]
-#[should_panic = "expected_count 0"]
 fn late_observers_repeat_none_of_many_restarts() {
     check_late_restarts(40);
 }
@@ -440,13 +451,83 @@ fn liar_s_long_silence_hides_no_late_report() {
     assert_eq!(fixture.collect_kinds(), [EventKind::Silent, Recovered, EventKind::Silent]);
 }
 
-/// Bug 447.
 #[test]
-#[should_panic = "false safe state"]
 fn lane_that_only_the_gateway_hears_proves_no_safe_state() {
     let mut fixture = Fixture::new(Topology::THREE_LANES);
     fixture.status = create_silent_status(&[LANES[0]]);
     fixture.run_frames(200);
     fixture.send_page(LANES[2], &[(1105, LANES[2], Entered(SafeState))]);
     assert_eq!(fixture.collect_safe_states(), [], "false safe state");
+}
+
+#[test]
+fn single_lane_proves_the_safe_state_once_the_surface_has_confirmed_it() {
+    let (mut fixture, lane) = (Fixture::new(Topology::THREE_LANES), LANES[2]);
+    fixture.send_page(lane, &[(1005, lane, Entered(SafeState))]);
+    assert_eq!(fixture.collect_safe_states(), []);
+    fixture.send_page(lane, &[(1190, lane, SafeStateConfirmed), (1195, lane, Left(SafeState))]);
+    assert_eq!(fixture.collect_safe_states(), [(SafeStateEntered, 1005), (SafeStateLeft, 1195)]);
+}
+
+#[test]
+fn each_restart_of_the_surface_has_one_event() {
+    let mut fixture = Fixture::new(Topology::THREE_LANES);
+    for (offset, (lane, expected_count)) in (0..).zip(LANES.into_iter().zip([2, 0, 0])) {
+        fixture
+            .send_page(lane, &[5000, 10_000].map(|epoch| (epoch / 100, lane, SurfaceRestarted(Epoch(epoch + offset)))));
+        let events = Vec::from_iter(fixture.run_frames(200).iter().map(|event| (event.kind, event.process)));
+        assert_eq!(events, vec![(Restarted, Process::AIRFRAME); expected_count]);
+    }
+}
+
+#[test]
+fn reports_of_evicted_occurrences_repeat_no_event_and_hide_no_later_one() {
+    let sensor = Process::SENSORS[0];
+    let list_entries = |indexes: std::ops::Range<u64>| {
+        let changes =
+            |index: u64| [(0, Entered(Silent)), (60, Left(Silent)), (60, Booted(BootId(index.to_le_bytes())))];
+        Vec::from_iter(
+            indexes.flat_map(|index| changes(index).map(|(age, change)| (100 * index + age, sensor, change))),
+        )
+    };
+    let (mut fixture, kinds) = (Fixture::new(Topology::THREE_LANES), [EventKind::Silent, Recovered, Restarted]);
+    (fixture.frame, fixture.status) = (Frame(100_000), create_silent_status(&CONTROLLERS));
+    let collect_kinds = |fixture: &mut Fixture, observers: &[Process], indexes| {
+        let entries = list_entries(indexes);
+        observers.iter().for_each(|&observer| _ = fixture.send_page(observer, &entries));
+        fixture.collect_kinds_of(sensor, 8000)
+    };
+    for first_index in [100, 200, 300] {
+        assert_eq!(collect_kinds(&mut fixture, &CHANNELS[..2], first_index..first_index + 100), kinds.repeat(100));
+    }
+    fixture.status = create_healthy_status();
+    assert_eq!(collect_kinds(&mut fixture, &CONTROLLERS, 100..250), [EventsLost; 2]);
+    assert_eq!(collect_kinds(&mut fixture, &CONTROLLERS, 400..401), kinds);
+    assert!(serde_json::json!(fixture.stored_state).to_string().len() < 8000);
+
+    // The aircraft's time has gone back.
+    (fixture.collector, fixture.frame) =
+        (Collector::new(0, Topology::THREE_LANES, fixture.stored_state.clone()), Frame(1000));
+    assert_eq!(collect_kinds(&mut fixture, &CONTROLLERS, 5..6), kinds);
+}
+
+#[test]
+fn replica_s_restart_has_one_event_and_its_download_of_the_journal_has_none() {
+    use crate::api::{ReplicaHealth, ReplicaState};
+    let replicas =
+        ["a", "b"].map(|host| ReplicaState { host: host.into(), health: ReplicaHealth::Healthy, is_leader: false });
+    let mut reporter = ReplicaReporter::default();
+    reporter.boots = Some(Default::default());
+    let steps = [
+        (None, Some(0)),
+        (Some(7), Some(0)),
+        (Some(8), None),
+        (Some(1 << 40), Some(1)),
+        (Some(8), None),
+        (Some(1 << 40), None),
+    ];
+    for (boot, expected_count) in steps {
+        let events = reporter.observe_boots(&replicas, &[Some(1), boot], 0, 0);
+        assert_eq!(events.map(|events| events.len()), expected_count, "boot {boot:?}");
+    }
 }

@@ -96,6 +96,8 @@ pub struct GroupView {
     epoch: Option<EpochView>,
     /// By replica index.
     health: Vec<ReplicaHealth>,
+    /// By replica index; `None` for one that is not heard.
+    pub boots: Vec<Option<u64>>,
     /// The indexes of the absent replicas without which this empty one forms no group.
     awaited_peers: Vec<usize>,
     /// False after a start, while this machine's wall clock may still be corrected by the peers'.
@@ -195,6 +197,7 @@ pub fn start_replica(
         change_time: Instant::now(),
         epoch: None,
         health,
+        boots: Vec::new(),
         awaited_peers: Vec::new(),
         has_common_clock: replica_count == 1,
     });
@@ -388,6 +391,7 @@ mod view_tests {
         for replica_count in [1, 3] {
             let health = vec![ReplicaHealth::Healthy; replica_count];
             let mut view = GroupView {
+                boots: Vec::new(),
                 leader: None,
                 change_time: Instant::now(),
                 epoch: None,

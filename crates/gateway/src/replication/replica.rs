@@ -149,6 +149,21 @@ impl Replica {
         statuses.iter().map(|status| status.as_ref().map_or(ReplicaHealth::Unreachable, Status::get_health)).collect()
     }
 
+    /// Returns the boot of each replica that is heard, by index.
+    pub fn list_boots(&self, now_ns: i64) -> Vec<Option<u64>> {
+        let get_boot = |(index, health): (usize, ReplicaHealth)| match index == self.config.index {
+            true => Some(self.boot),
+            false => self.peers[index].boot.filter(|_| health != ReplicaHealth::Unreachable),
+        };
+        self.list_health(now_ns).into_iter().enumerate().map(get_boot).collect()
+    }
+
+    /// Returns the boot that follows a download of the journal. The boots of one process are consecutive, which tells
+    /// them from its restart.
+    pub fn get_next_boot(&self) -> u64 {
+        self.boot.wrapping_add(1)
+    }
+
     /// Returns a lower bound on the monotonic time of the peer `index` at this replica's `time_ns`.
     pub fn convert_to_peer_ns(&self, index: usize, time_ns: i64) -> Option<i64> {
         self.peers[index].status.map(|(status, received_ns)| status.sent_ns + (time_ns - received_ns))

@@ -176,7 +176,9 @@ impl Service {
             }
             Event::Connected(_) => {}
             Event::Stored { number, applied_index } => self.replica.handle_stored(number, applied_index, now_ns),
-            Event::Reloaded(stored) => self.replica = Replica::new(self.config, stored, generate_id(), now_ns),
+            Event::Reloaded(stored) => {
+                self.replica = Replica::new(self.config, stored, self.replica.get_next_boot(), now_ns)
+            }
             Event::ReadFailure(error) => self.links.driver.send_input(Input::ReadFailure(error)),
             Event::ReadOnly(is_read_only) => {
                 let leader = is_read_only.then_some(Leader { index: self.config.index, term: READ_ONLY_TERM });
@@ -279,6 +281,8 @@ impl Service {
         self.publish_leader();
         let health = self.replica.list_health(now_ns);
         self.links.view.send_if_modified(|view| std::mem::replace(&mut view.health, health) != view.health);
+        let boots = self.replica.list_boots(now_ns);
+        self.links.view.send_if_modified(|view| std::mem::replace(&mut view.boots, boots) != view.boots);
         let awaited = self.replica.list_awaited_peers(now_ns);
         self.links
             .view

@@ -1,6 +1,6 @@
 //! The rare changes that an onboard process observes and reports to operators. No flight decision reads them.
 
-use gerrow_record::{Frame, Process};
+use gerrow_record::{Epoch, Frame, Process};
 use serde::{Deserialize, Serialize};
 
 use crate::config::BootId;
@@ -38,6 +38,15 @@ pub enum ObservedChange {
     MissedFrames { count: u64, span: u64 },
     /// The subject changed so often that the observer left `count` of its restarts and conditions unreported.
     Omitted { count: u32 },
+    /// The surface has reported the safe state that the observer, a lane, has entered, or an epoch that follows one.
+    SafeStateConfirmed,
+    /// The observer, a lane, was fenced by a restarted surface in this epoch.
+    SurfaceRestarted(Epoch),
+}
+
+impl ObservedChange {
+    /// A restart skips about twice as many epochs, or more.
+    pub const MIN_RESTART_EPOCH_GAP: u64 = 2048;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -51,6 +51,8 @@ pub struct Monitor {
     topology: Topology,
     peers: [Peer; Process::PEER_COUNT],
     last_nonce: u64,
+    /// The arrival of the first heartbeat of any process.
+    first_contact_ns: Option<i64>,
     /// When the gateway learned of the current safe state.
     safe_state_since_ns: Option<i64>,
     /// When a lane that has started last reported that the surface flies.
@@ -68,6 +70,7 @@ impl Monitor {
             topology,
             peers,
             last_nonce,
+            first_contact_ns: None,
             safe_state_since_ns: None,
             last_flying_ns: None,
             missed_frame_count: None,
@@ -99,7 +102,8 @@ impl Monitor {
             if matches!(&heartbeat.report, RoleReport::Surfaces(report) if report.has_started() && !report.safe_state) {
                 self.last_flying_ns = Some(now_ns);
             }
-            if peer.heard.as_ref().is_some_and(|previous| {
+            let first_contact_ns = *self.first_contact_ns.get_or_insert(now_ns);
+            if peer.heard.as_ref().map_or(now_ns - first_contact_ns >= LINK_TIMEOUT_NS, |previous| {
                 previous.heartbeat.boot != heartbeat.boot
                     || now_ns - previous.received_ns >= get_silence_timeout_ns(process)
             }) {

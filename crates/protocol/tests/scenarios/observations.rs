@@ -3,8 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use gerrow_harness::DeviceMessage;
 use gerrow_protocol::config::BootId;
-use gerrow_protocol::message::ObservedChange::{Booted, Entered, Left, MissedFrames, Omitted};
+use gerrow_protocol::message::ObservedChange::{
+    Booted, Entered, Left, MissedFrames, Omitted, SafeStateConfirmed, SurfaceRestarted,
+};
 use gerrow_protocol::message::{Condition, Message, ObservedChange};
 use gerrow_protocol::uplink::Health;
 use gerrow_record::{Process, Topology};
@@ -68,6 +71,7 @@ fn safe_state_and_its_cause_are_repeated_on_request() {
         let reports = reports.take();
         for expected in [
             (lane, lane, Entered(Condition::SafeState)),
+            (lane, lane, SafeStateConfirmed),
             (lane, lane, Left(Condition::SafeState)),
             (controller, CHANNEL_A, Entered(Condition::Silent)),
             (controller, CHANNEL_B, Entered(Condition::Silent)),
@@ -217,4 +221,90 @@ fn stopped_actuator_is_never_shown_as_partitioned() {
         assert_ne!(health, Health::Faulty);
         health == Health::Silent
     });
+}
+
+#[test]
+fn isolated_lane_confirms_only_a_safe_state_that_the_surface_has_entered() {
+    for is_real in [false, true] {
+        let (mut aircraft, lane) = (Aircraft::start_with_lanes(), Process::LANES[2]);
+        let reports = collect_reports(&mut aircraft);
+        aircraft
+            .drop_packets(move |packet| packet.involves_process(lane) && !packet.involves_process(Process::GATEWAY));
+        aircraft.device_filter = Box::new(move |message| match message {
+            DeviceMessage::SurfaceReport(receiver, _) if *receiver == lane => vec![],
+            _ => vec![0],
+        });
+        if is_real {
+            aircraft.pause_process(Process::LANES[0], 500 * MILLISECOND_NS);
+        }
+        aircraft.run_frames(100);
+        assert!(reports.borrow().contains(&(lane, lane, Entered(Condition::SafeState))));
+        assert!(!reports.borrow().contains(&(lane, lane, SafeStateConfirmed)));
+        aircraft.clear_filters();
+        aircraft.device_filter = Box::new(|_| vec![0]);
+        let reports = collect_reports(&mut aircraft);
+        aircraft.run_frames(50);
+        let changes =
+            Vec::from_iter(reports.take().into_iter().filter(|report| report.0 == lane).map(|report| report.2));
+        let expected = [SafeStateConfirmed, Left(Condition::SafeState)];
+        assert!(changes.starts_with(&expected[usize::from(!is_real)..]), "{changes:?}");
+    }
+}
+
+#[test]
+fn lanes_report_the_surface_s_restart_and_not_their_own_as_one() {
+    for (restarts_surface, restarts_lanes) in [(true, false), (false, true), (true, true)] {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.set_altitude("stored", 3500.0);
+        aircraft.run_frames(50);
+        let reports = collect_reports(&mut aircraft);
+        if restarts_surface {
+            aircraft.world.stop_surface();
+            aircraft.world.start_surface(gerrow_harness::SurfaceRestart::Killed);
+        }
+        for lane in Process::LANES.into_iter().filter(|_| restarts_lanes) {
+            aircraft.kill_process(lane);
+            aircraft.restart_process(lane, Disk::Keep);
+        }
+        aircraft.run_frames(100);
+        let report_count = reports.take().iter().filter(|report| matches!(report.2, SurfaceRestarted(_))).count();
+        assert_eq!(report_count, if restarts_surface { 3 } else { 0 }, "restarts_lanes {restarts_lanes}");
+    }
+}
+
+#[test]
+fn controllers_that_resume_around_a_start_of_the_gateway_make_no_process_faulty() {
+    // The phase of the clock rounds varies with `pause_frames`.
+    for (pause_frames, start_offset_frames) in
+        [1400, 1550, 1700].into_iter().flat_map(|count| [(count, -150), (count, 50)])
+    {
+        let mut aircraft = Aircraft::start_with_lanes();
+        for controller in Process::CONTROLLERS {
+            aircraft.pause_process(controller, pause_frames * 20 * MILLISECOND_NS);
+        }
+        aircraft.run_frames((pause_frames + start_offset_frames) as u64);
+        aircraft.kill_process(Process::GATEWAY);
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        for _ in 0..130 {
+            aircraft.run_frames(5);
+            assert_eq!(
+                list_faulty_processes(&mut aircraft),
+                [],
+                "pause_frames {pause_frames}, offset {start_offset_frames}"
+            );
+        }
+    }
+}
+
+#[test]
+fn sensor_without_samples_has_one_silence_although_it_answers_probes() {
+    let (mut aircraft, sensor) = (Aircraft::start_flying(), Process::SENSORS[0]);
+    let reports = collect_reports(&mut aircraft);
+    let end_frame = aircraft.get_frame() + 1250;
+    aircraft.drop_packets(move |packet| {
+        packet.sender == sensor && matches!(&packet.message, Message::Sample(sample) if sample.frame < end_frame)
+    });
+    aircraft.run_frames(1300);
+    let reports = reports.take().into_iter().filter(|report| (report.0, report.1) == (CHANNEL_A, sensor));
+    assert_eq!(Vec::from_iter(reports.map(|report| report.2)), [Entered(Condition::Silent), Left(Condition::Silent)]);
 }
