@@ -139,7 +139,19 @@ Each limit that the fault model has gained since 829db40 is narrower than before
 | Frame numbers repeat; a clock steps | FLT-3, B4 | 107, 108 | 107, 108 |
 | A dead actuator's delay on a long link | API-7 | 251, 431 | |
 
-## Not yet read by a second model
+## From 5a1915b to 70308360
+
+A model that wrote none of these changes read the changed tests, so the verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| Three tests of `renewal.rs` are expected failures | Their limits are unchanged. Their fix was reverted (bug 433), and bugs 251 and 431 are listed. |
+| Two tests of `real_time/tests.rs` answer an effect's first step, not the latest | As strict. A new test has the later step, whose failure is now `Unknown`. |
+| The replication tests lost `interrupted_effects` | Stricter: no effect is excused after `Failed`. |
+| The layout tests use `tokens.json.gateways`; `files.rs` has a helper | The same cases and assertions. |
+| `check_history.py` accepted a null `executed_frame` for any discrete command | Too weak. It now needs a fault that can have ended an airframe's process while the command was open, which in one run held for 17 of 474 commands. |
+
+The next two are as strict.
 
 `signal_gateway` in `tests/replicas.rs` waits until every thread has stopped. `is_new_id_does_not_outlive_its_retry_in_a_paused_replica` had failed once with a 503 for catching up, and a stop 50 to 300 µs
 after the request gave the same reply in three of three runs. The bus test `background_socket_is_read_first_and_does_not_wake` no longer binds a port twice. No assertion changed.
