@@ -41,7 +41,7 @@ impl ClientArguments {
     }
 }
 
-/// Repeats the idempotent `send_request` until the command has an outcome.
+/// Repeats the idempotent `send_request` until the command has a final state, for at most `timeout`.
 ///
 /// Once any request may have reached the gateway, every failure gives the state `unknown`, or else, if nothing is known of
 /// the command, the inner error with the reason. With `may_be_retry`, an earlier run may have sent such a request, so
@@ -62,7 +62,16 @@ pub fn follow_command(
     };
     let reason = loop {
         let reason = match send_request(deadline.saturating_duration_since(Instant::now()).min(MAX_REQUEST_WAIT)) {
-            Ok(command) if command.has_outcome() => return Ok(Ok(command)),
+            Ok(command) if command.state.is_final() => return Ok(Ok(command)),
+            Ok(command) if command.state == CommandState::Unknown => {
+                let reason = command.reason.clone().unwrap_or_default();
+                if latest.replace(command).is_none_or(|previous: Command| previous.reason.as_ref() != Some(&reason)) {
+                    print_warning!("waiting for proof: {reason}");
+                }
+                // The gateway ignores `wait_ms` in this state.
+                std::thread::sleep(RETRY_INTERVAL);
+                reason
+            }
             Ok(command) => format!("still {} after {timeout:?}", get_state_name(latest.insert(command).state)),
             Err(error @ ClientError::Status { status: 401 | 403, .. }) if may_be_retry && !may_be_accepted => {
                 break error.to_string();
@@ -80,6 +89,9 @@ pub fn follow_command(
         }
     };
     let Some(command) = latest else { return Ok(Err(reason)) };
+    if command.state == CommandState::Unknown {
+        return Ok(Ok(command));
+    }
     Ok(Ok(Command { state: CommandState::Unknown, reason: Some(reason), ..command }))
 }
 
@@ -122,6 +134,25 @@ mod tests {
         let send_request = |_| Err(ClientError::Status { status: statuses.next().unwrap_or(409), message: "".into() });
         let is_conflict = |error: &ClientError| matches!(error, ClientError::Status { status: 409, .. });
         assert!(follow_command(Duration::from_secs(10), false, is_conflict, send_request).is_err());
+    }
+
+    fn create_command(state: CommandState) -> Command {
+        let action = gerrow_record::CommandAction::ReleaseCargo;
+        let spec = gerrow_record::CommandSpec { id: "drop".parse().unwrap(), action, value: None };
+        Command { state, reason: Some("not sent".into()), ..Command::create_unknown(0, spec) }
+    }
+
+    #[test]
+    fn unknown_command_is_followed_to_its_final_state() {
+        let mut commands = [CommandState::Unknown, CommandState::Refused].map(create_command).into_iter();
+        let result = follow_command(Duration::from_secs(60), false, |_| false, |_| Ok(commands.next().unwrap()));
+        assert_eq!(result.unwrap().unwrap().state, CommandState::Refused);
+    }
+
+    #[test]
+    fn unknown_command_keeps_its_reason_at_the_timeout() {
+        let result = follow_command(Duration::ZERO, false, |_| false, |_| Ok(create_command(CommandState::Unknown)));
+        assert_eq!(result.unwrap().unwrap().reason.unwrap(), "not sent");
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! `gerrow uplink`.
 
+use std::cell::Cell;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gerrow_gateway::api::{Command, CommandRequest};
-use gerrow_gateway::client::generate_command_id;
+use gerrow_gateway::client::{ClientError, generate_command_id};
 use gerrow_law::Law;
 use gerrow_record::{CommandAction, CommandState};
 use gerrow_runtime::output::Stream;
@@ -60,14 +61,23 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
     let id_stream = if is_json { Stream::Error } else { Stream::Output };
     id_stream.print_line(format!("id: {}", request.id.escape_debug()));
 
-    let is_final_rejection = |error: &_| client.is_final_rejection(&spec, error);
+    let (is_unsent, mut was_unknown) = (Cell::new(is_new_id), false);
+    let is_final_rejection = |error: &ClientError| {
+        is_unsent.get() && matches!(error, ClientError::Status { status: 401 | 403, .. })
+            || client.is_final_rejection(&spec, error)
+    };
     let command = follow_command(timeout, !is_new_id, is_final_rejection, |wait| {
+        // The gateway has given the command up, and after a loss of its journal would accept a resubmission as new.
+        if was_unknown {
+            return client.get_command(&spec.id, wait);
+        }
         if request.issued_at_ms.is_none() {
             request.issued_at_ms = Some(client.refine_gateway_time_ms(issue_time, max_query_duration)?);
         }
         let result = client.submit_command(aircraft, &request, wait);
         request.is_new_id = false;
-        result
+        is_unsent.set(false);
+        result.inspect(|command| was_unknown = command.state == CommandState::Unknown)
     })?
     .unwrap_or_else(|reason| Command { reason: Some(reason), ..Command::create_unknown(aircraft, spec) });
     print_outcome(&command, is_json);

@@ -1,9 +1,10 @@
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::process::{self, Stdio};
 
 use gerrow_gateway::api::{self, Command, HistoryPage};
-use gerrow_record::{CommandState, Process};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Process};
+use serde_json::json;
 
 use crate::fleet::{Fleet, GERROW, Pause, format_output};
 
@@ -78,6 +79,50 @@ fn exit_codes_tell_outcomes_from_bad_input() {
     crate::wait::wait_until("the final state", || get_state().is_final().then_some(()));
     assert_eq!(fleet.run_client(&["cancel", "a"]).status.code(), Some(0));
     assert_eq!(fleet.run_client(&arguments).status.code(), Some(1));
+}
+
+/// Runs `gerrow uplink` against a server that sends `replies` and then repeats the last. Returns the exit code and the
+/// number of POST requests.
+fn run_uplink_with_replies(replies: Vec<(u16, serde_json::Value)>) -> (Option<i32>, usize) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (sender, request_lines) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        for (index, mut stream) in listener.incoming().flatten().enumerate() {
+            let (status, body) = &replies[index.min(replies.len() - 1)];
+            _ = sender.send(BufReader::new(&stream).lines().map_while(Result::ok).next().unwrap_or_default());
+            let body = body.to_string();
+            _ = write!(
+                stream,
+                "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            );
+            _ = std::io::copy(&mut stream, &mut std::io::sink());
+        }
+    });
+    let arguments = ["uplink", "0", "release-cargo", "--yes", "--gateway", &address];
+    let output = std::process::Command::new(GERROW).args(arguments).args(["--timeout-ms", "5000"]).output().unwrap();
+    (output.status.code(), request_lines.try_iter().filter(|line| line.starts_with("POST")).count())
+}
+
+fn create_time_reply() -> (u16, serde_json::Value) {
+    (200, json!({"time_unix_ms": 100_000, "replicas": [], "actions": []}))
+}
+
+#[test]
+fn invalid_token_after_an_outage_is_unknown_only_if_the_command_was_sent() {
+    let [unavailable, unauthorized] = [503, 401].map(|status| (status, json!({"error": ""})));
+    assert_eq!(run_uplink_with_replies(vec![unavailable.clone(), unauthorized.clone()]), (Some(2), 0));
+    assert_eq!(run_uplink_with_replies(vec![create_time_reply(), unavailable, unauthorized]).0, Some(3));
+}
+
+#[test]
+fn unknown_command_is_polled_without_a_resubmission() {
+    let spec = CommandSpec { id: "drop".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
+    let unknown = Command::create_unknown(0, spec);
+    let refused = Command { state: CommandState::Refused, ..unknown.clone() };
+    let replies = vec![create_time_reply(), (200, json!(unknown)), (404, json!({"error": ""})), (200, json!(refused))];
+    assert_eq!(run_uplink_with_replies(replies), (Some(1), 1));
 }
 
 #[test]

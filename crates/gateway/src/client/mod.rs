@@ -26,6 +26,8 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Less than the time between two setpoints, of which the second is issued after the first has executed.
 const MAX_TIME_ERROR: Duration = Duration::from_millis(5);
 const MAX_TIME_QUERY_COUNT: usize = 3;
+/// `/v1/aircraft` has a few KiB for each of up to 100,000 aircraft.
+const MAX_REPLY_BYTES: u64 = 1 << 30;
 pub const FOREIGN_REPLY_MESSAGE: &str = "the reply is not a gateway's";
 
 #[derive(Debug, thiserror::Error)]
@@ -178,7 +180,7 @@ impl Client {
     }
 
     /// Tries each replica once, and then the first late one with the long timeout, since its link may only be slow. An
-    /// indeterminate error takes precedence over any later error.
+    /// indeterminate error takes precedence over any later error, except the rejection of a GET, which has no effect.
     fn send_request<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -202,6 +204,9 @@ impl Client {
                 late_url.get_or_insert(url);
             }
             let is_rejection = matches!(error, ClientError::Status { status: ..500, .. });
+            if is_rejection && method == Method::GET {
+                return Err(error);
+            }
             failure = failure.filter(ClientError::is_indeterminate).or(Some(error));
             if is_rejection {
                 break;
@@ -234,7 +239,8 @@ impl Client {
                 .map_err(|error| ClientError::NoReply(error.to_string()));
         }
         if parts.status.is_success() {
-            return body.read_json().map_err(|error| convert_error(url, method, error));
+            let reply = body.with_config().limit(MAX_REPLY_BYTES).read_json();
+            return reply.map_err(|error| convert_error(url, method, error));
         }
         let message = body.read_json().map_or_else(|_| FOREIGN_REPLY_MESSAGE.into(), |body: ErrorBody| body.error);
         Err(ClientError::Status { status: parts.status.as_u16(), message })
@@ -313,6 +319,25 @@ mod tests {
     fn slow_replica_is_used_when_the_last_is_down() {
         let slow = start_server(FAILOVER_TIMEOUT + Duration::from_millis(200));
         Client::new(&format!("{slow},{}", find_closed_address()), None).fetch_json::<()>("/").unwrap();
+    }
+
+    #[test]
+    fn timeout_hides_a_later_rejection_only_if_the_request_has_an_effect() {
+        let paused = TcpListener::bind("127.0.0.1:0").unwrap();
+        let reply = "HTTP/1.1 401 Unauthorized\r\nConnection: close\r\n\r\n";
+        let urls =
+            format!("{},{}", paused.local_addr().unwrap(), start_server_with_reply(Duration::ZERO, reply.into()));
+        let error = Client::new(&urls, None).fetch_json::<()>("/").unwrap_err();
+        assert!(matches!(error, ClientError::Status { status: 401, .. }), "{error}");
+        assert!(Client::new(&urls, None).cancel_command(&"a".parse().unwrap()).unwrap_err().is_indeterminate());
+    }
+
+    #[test]
+    fn reply_over_10_mib_is_read() {
+        let reply = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n\"{}\"", "a".repeat(11 << 20));
+        let url = format!("http://{}", start_server_with_reply(Duration::ZERO, reply));
+        let result = Client::new(&url, None).send_request::<String>(Method::GET, "/", None, Duration::from_secs(60));
+        assert_eq!(result.unwrap().len(), 11 << 20);
     }
 
     #[test]
