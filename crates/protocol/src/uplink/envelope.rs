@@ -1,24 +1,38 @@
 //! Keeps the altitude and the airspeed inside the law's envelope, whichever of the open commands execute.
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandAction, CommandSpec, Process, RejectionCause};
+use gerrow_record::{CommandAction, CommandSpec, RejectionCause};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, Submission, Uplink};
-use crate::message::LaneReport;
+use crate::message::{Issuer, LaneReport};
+
+fn get_value(setpoints: Setpoints, action: CommandAction) -> f32 {
+    match action {
+        CommandAction::SetAltitude => setpoints.altitude_m,
+        CommandAction::SetHeading => setpoints.heading_deg,
+        _ => setpoints.airspeed_m_s,
+    }
+}
 
 impl Uplink {
-    /// Checks a submission, unless the journal may be stale and no lane has reported the setpoints yet.
+    /// Checks a submission, unless no lane has reported the setpoints yet.
     pub(super) fn find_envelope_violation(&self, submission: &Submission) -> Option<RejectionCause> {
         let has_report = self.monitor.select_lane_report(self.time.get_now_ns()).is_some_and(LaneReport::has_flown);
-        let is_known = has_report || self.find_gap(Process::SURFACES).is_none();
-        self.find_conflict(&submission.spec, self.queue.len()).filter(|_| is_known)
+        self.find_conflict(&submission.spec, self.queue.len()).filter(|_| has_report)
     }
 
-    /// Checks the command at `index` again before its first signature, for which the lanes must have reported.
+    /// Checks the command at `index` again before its first signature for an epoch, for which the lanes must have reported.
+    /// An earlier boot may have accepted it under another law.
     pub(super) fn find_late_envelope_violation(&self, index: usize) -> Option<RejectionCause> {
-        let record = &self.queue[index].record;
-        self.find_conflict(&record.spec, index).filter(|_| record.restores.is_none())
+        let (record, (envelope, _)) = (&self.queue[index].record, self.envelope?);
+        let (action, value) = (record.spec.action, record.spec.value.filter(|_| record.restores.is_none())?);
+        // A rollback returns to a value that the aircraft has flown, and its rejection would prolong the safe state.
+        let is_rollback = record.get_origin().is_some_and(|origin| origin.issuer == Issuer::Rollback);
+        if !is_rollback && !(get_value(envelope.min, action)..=get_value(envelope.max, action)).contains(&value) {
+            return Some(RejectionCause::GatewayRestarted);
+        }
+        self.find_conflict(&record.spec, index)
     }
 
     /// Checks an altitude against every airspeed with which it may be flown at `index` of the queue, and an airspeed
@@ -49,17 +63,13 @@ impl Uplink {
         initial: Setpoints,
         end_index: usize,
     ) -> impl Iterator<Item = f32> {
-        let get_value = |setpoints: Setpoints| match action {
-            CommandAction::SetAltitude => setpoints.altitude_m,
-            _ => setpoints.airspeed_m_s,
-        };
         let summary = self.monitor.select_lane_report(self.time.get_now_ns()).and_then(|report| report.summary);
         let current = action.get_setpoint_index().and_then(|index| {
             let executed = self.setpoints.executed[index].as_ref();
-            let sequence = executed.and_then(CommandRecord::get_sequence).unwrap_or_default();
-            // The lanes show a setpoint that a stale journal lacks.
-            let newer = summary.filter(|summary| summary.history.sequences[index] > sequence);
-            newer.map(|summary| get_value(summary.setpoints)).or_else(|| executed?.spec.value)
+            let sequence = executed.and_then(CommandRecord::get_sequence);
+            // The lanes show a setpoint that a stale journal lacks, and an earlier law's initial value.
+            let newer = summary.filter(|summary| Some(summary.history.sequences[index]) > sequence);
+            newer.map(|summary| get_value(summary.setpoints, action)).or_else(|| executed?.spec.value)
         });
         let executed = action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref());
         let executed_sequence = executed.and_then(CommandRecord::get_sequence);
@@ -72,6 +82,6 @@ impl Uplink {
         let open_commands = self.queue.range(..end_index).chain(self.unresolved.commands.values()).filter(may_execute);
         let displaced = action.get_setpoint_index().and_then(|index| self.setpoints.find_displaced(index));
         let records = open_commands.map(|open| &open.record).chain(displaced);
-        records.filter_map(|record| record.spec.value).chain([current.unwrap_or(get_value(initial))])
+        records.filter_map(|record| record.spec.value).chain([current.unwrap_or(get_value(initial, action))])
     }
 }

@@ -1,5 +1,6 @@
 //! A gateway whose aircraft the test plays.
 
+mod envelope;
 mod monitor;
 mod outcomes;
 mod queue;

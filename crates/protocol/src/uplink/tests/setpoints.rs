@@ -49,6 +49,8 @@ fn altitude_and_airspeed_are_checked_against_every_value_that_the_other_can_take
     let envelope = Envelope { min_airspeed_m_s_per_m: 0.125, ..Envelope::WIDEST };
     let initial = Setpoints { altitude_m: 80.0, heading_deg: 0.0, airspeed_m_s: 130.0 };
     let mut gateway = TestGateway::with_complete_journal();
+    gateway.update_lanes(|_, report| report.summary.as_mut().unwrap().setpoints = initial);
+    gateway.run_frames(1);
     for (action, value, expected) in [
         (SetAirspeed, 39.0, Some(RejectionCause::AirspeedTooLow { min_m_s: 40, max_m_s: 300 })),
         (SetAltitude, 801.0, Some(RejectionCause::AltitudeTooHigh { min_m: 0, max_m: 800 })),
