@@ -47,6 +47,7 @@ VARIANTS = {
     "mavlink_crossing_drops_command": ["--accepted", "--recovered"],
     "long_round_trip_between_replicas": ["--600-ms"],
     "later_overrun_blocks_fuel_cut": ["--abort"],
+    "law_change_bypasses_envelope": ["--open-command"],
     "law_later_failure_not_corrected": ["--airspeed"],
     "mavlink_fuel_cut_dropped_after_rearm": ["--fixed-port"],
     "mavlink_fuel_cut_retry_never_succeeds": ["--setpoint", "--no-restart"],
