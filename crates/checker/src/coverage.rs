@@ -144,6 +144,10 @@ impl CoverageTracker {
         self.last_times_ns[process.get_index()]
     }
 
+    pub fn has_gap(&self, cause: GapCause) -> bool {
+        self.coverage.gap_counts.contains_key(&cause) || self.open_gaps.values().any(|gap| gap.cause == cause)
+    }
+
     pub fn get_end_ns(&self) -> Option<i64> {
         self.last_times_ns.into_iter().max().flatten()
     }

@@ -214,7 +214,14 @@ impl AircraftChecker {
     pub fn finish_report(mut self) -> Report {
         self.judge_until(i64::MAX);
         let end_ns = self.coverage.get_end_ns().unwrap_or(i64::MAX);
-        let outage = self.frames.judge_remainder(&mut self.context, &self.evidence, end_ns, self.surface_end);
+        let has_deleted_frames = self.coverage.has_gap(GapCause::SizeBound);
+        let outage = self.frames.judge_remainder(
+            &mut self.context,
+            &self.evidence,
+            end_ns,
+            self.surface_end,
+            has_deleted_frames,
+        );
         self.judge_epochs(outage.epochs);
         let context = &mut self.context;
         self.rejoins.judge_remainder(context, self.frames.get_last_frame());

@@ -177,6 +177,7 @@ impl Frames {
         evidence: &Evidence,
         end_ns: i64,
         surface_end: Option<Moment>,
+        has_deleted_frames: bool,
     ) -> Outage {
         if let Some(window) = self.counted.clone().filter(|_| self.has_window) {
             let tail = self.next.unwrap_or_default().max(window.start)..window.end;
@@ -201,7 +202,7 @@ impl Frames {
         let counts = &mut context.report.frames;
         counts.safe_state += outage.first_safe_frame.map_or(0, |first| self.count_frames(&(first..last_frame + 1)));
         counts.total = counts.applied.saturating_add(counts.missed).saturating_add(counts.unchecked);
-        if self.last_applied.is_none() && counts.unchecked == 0 {
+        if self.last_applied.is_none() && counts.unchecked == 0 && !has_deleted_frames {
             context.add_violation(Promise::Record, last_frame, "the record has no applied frame".to_owned());
         }
         outage

@@ -247,6 +247,18 @@ fn exclusion_of_a_channel_with_no_byzantine_fault_is_counted() {
 }
 
 #[test]
+fn record_whose_frames_the_size_bound_has_all_deleted_is_no_violation() {
+    for (cause, expected) in [(GapCause::SizeBound, false), (GapCause::HostDown, true)] {
+        let mut flight = Flight { events: Vec::new(), ..Flight::new() };
+        flight.manifest.scenario = None;
+        flight.add_event(SURFACES, 1200, 0, Event::Unrecorded { cause, phase: FaultPhase::Start });
+        let report = flight.check_events();
+        assert_eq!(report.violations.iter().any(|violation| violation.promise == Record), expected, "{cause:?}");
+        assert_ne!(report.verdicts[&P1].to_string(), "held");
+    }
+}
+
+#[test]
 fn empty_record_and_unexplained_gaps_fail() {
     Flight { events: Vec::new(), ..Flight::new() }.assert_violation(Record, "no applied frame");
     let mut flight = Flight::new();
