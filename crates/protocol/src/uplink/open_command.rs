@@ -9,7 +9,9 @@ use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSe
 
 use super::latency::{Backoff, MAX_RETRY_NS};
 use super::{ChainWrite, CommandRecord, MAX_TTL_MS, VALIDITY_FRAMES};
-use crate::message::{ChainEntry, ChainRecord, Command, LogEntry, Message, Outcome, Release, SignedCommand};
+use crate::message::{
+    ChainEntry, ChainRecord, Command, Incarnation, LogEntry, Message, Outcome, Release, SignedCommand,
+};
 use crate::node::{Action, Outbox};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
@@ -32,6 +34,8 @@ pub struct OpenCommand {
     pub is_imported: bool,
     /// How often it was signed for a new incarnation while it held up another actuator's command.
     pub blocking_version_count: u8,
+    /// The first incarnation of its actuator that this boot has seen to differ from the signed one.
+    pub first_new_incarnation: Option<Incarnation>,
     /// Since when the aircraft has been reachable and unable to take it, or an inherited one has delayed another.
     pub blocked_since_ns: Option<i64>,
     /// When this boot last signed it.
@@ -81,6 +85,7 @@ impl OpenCommand {
             may_be_stale: false,
             is_imported: false,
             blocking_version_count: 0,
+            first_new_incarnation: None,
             blocked_since_ns: None,
             signed_ns: None,
             bound_ns: None,

@@ -12,6 +12,7 @@ use gerrow_record::{CommandState, FRAME_NS, Frame, Process, RejectionCause, Sequ
 
 use super::chain::UNREAD_LOG;
 use super::latency::Backoff;
+use super::open_command::OpenCommand;
 use super::unverified::UnverifiedEntries;
 use super::{CommandRecord, FindRecord, StoredRecord, Uplink, VALIDITY_FRAMES, send_message};
 use crate::config::BootId;
@@ -460,11 +461,22 @@ impl Uplink {
         }
     }
 
-    /// Returns the highest sequence number that an earlier boot has had executed or closed, once all four chains are
-    /// known to be complete.
-    pub(super) fn find_highest_inherited_mark(&self) -> Option<Sequence> {
-        let highest =
-            self.chains.iter().try_fold(Sequence(0), |highest, chain| Some(highest.max(chain.first_mark_sequence?)));
-        highest.filter(|_| self.iter_gaps().next().is_none())
+    /// Returns the highest sequence number that an earlier boot has had executed or closed, once every chain that matters
+    /// to `open` is known to be complete.
+    ///
+    /// P3: a later command overtakes `open` only after its receipt or its expiry. If it was still valid when this boot first
+    /// heard the aircraft, no earlier boot has seen it expire. Both logs then suffice for an actuator that doesn't answer.
+    pub(super) fn find_highest_inherited_mark(&self, open: &OpenCommand) -> Option<Sequence> {
+        let expiries = open.get_sent().zip(self.recovery.earlier_expiry);
+        let was_valid = expiries.is_some_and(|(body, earlier_expiry)| body.expiry + VALIDITY_FRAMES >= earlier_expiry);
+        let may_skip_unread = was_valid && self.recovery.readers.iter().all(HeadReader::is_finished);
+        self.chains.iter().try_fold(Sequence(0), |highest, chain| {
+            let is_unread =
+                chain.first_mark_sequence.is_none() && !chain.has_read_mark && chain.state.missing.is_empty();
+            if is_unread && may_skip_unread && chain.actuator != open.get_actuator() {
+                return Some(highest);
+            }
+            Some(highest.max(chain.first_mark_sequence?)).filter(|_| self.find_gap(chain.actuator).is_none())
+        })
     }
 }

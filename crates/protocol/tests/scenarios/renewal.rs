@@ -140,9 +140,21 @@ fn p2_command_ahead_of_a_fuel_cut_executes_after_a_short_pause_of_its_actuator_o
     check_release_ahead_of_fuel_cut(60, 27, |aircraft| aircraft.pause_process(Process::CARGO, 700 * MILLISECOND_NS));
 }
 
-/// An expected failure (journal/bug-436-restart-ahead-of-fuel-cut-on-longer-link.md).
 #[test]
-#[should_panic(expected = "the release was given up")]
+fn p2_command_ahead_of_a_fuel_cut_executes_after_one_restart_at_its_arrival() {
+    for round_trip_frames in [35, 45, 60, 68] {
+        let mut aircraft = start_with_ground_round_trip(round_trip_frames);
+        aircraft.run_frames(200);
+        aircraft.release_cargo("release");
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.run_frames(round_trip_frames / 2);
+        aircraft.restart_process(Process::CARGO, Disk::Keep);
+        aircraft.wait_for_state("cut", CommandState::Executed, 4 * round_trip_frames + 10);
+        assert_eq!(aircraft.history.list_executed_ids(), ["release", "cut"], "round_trip_frames {round_trip_frames}");
+    }
+}
+
+#[test]
 fn p2_command_ahead_of_a_fuel_cut_executes_after_one_restart_at_a_round_trip_of_900_ms() {
     check_release_ahead_of_fuel_cut(45, 5, |aircraft| aircraft.restart_process(Process::CARGO, Disk::Keep));
 }
@@ -195,6 +207,125 @@ fn p3_paused_actuator_delays_a_fuel_cut_by_at_most_2_s_across_a_gateway_restart(
         aircraft.wait_until(250, |aircraft| aircraft.history.get_state("cargo").is_some_and(CommandState::is_final));
         assert_eq!(aircraft.history.list_executed_ids(), ["cut"]);
     }
+}
+
+#[test]
+fn p2_fuel_cut_is_not_given_up_before_its_turn_although_its_device_withholds_the_mark() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(Process::CARGO);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::MarkReply { .. }));
+    aircraft.release_cargo("release");
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.wait_for_state("climb", CommandState::Executed, TWO_SECONDS_FRAMES);
+    assert_eq!(aircraft.history.list_executed_ids(), ["cut", "climb"]);
+}
+
+/// Submits `actions` while the cargo actuator is dead and no uplink arrives, and stops the gateway for `outage_frames`.
+fn check_resumption_with_dead_actuator(actions: &[CommandAction], outage_frames: u64) {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(150);
+    aircraft.kill_process(Process::CARGO);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    for &action in actions {
+        aircraft.submit_command(action.get_name(), action, action.get_value_range().map(|_| 90.0), 15_000);
+    }
+    aircraft.run_frames(25);
+    aircraft.kill_process(Process::GATEWAY);
+    aircraft.run_frames(outage_frames);
+    aircraft.clear_filters();
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(TWO_SECONDS_FRAMES);
+    let expected = actions.iter().filter(|action| action.get_actuator() != Process::CARGO);
+    let expected = Vec::from_iter(expected.map(|action| action.get_name()));
+    assert_eq!(aircraft.history.list_executed_ids(), expected, "a command was not resumed");
+}
+
+#[test]
+fn p2_dead_actuator_costs_no_other_command_at_a_restart_of_the_gateway() {
+    use CommandAction::{CutFuelValve, ReleaseCargo, SetHeading};
+    for actions in [&[CutFuelValve][..], &[ReleaseCargo, SetHeading, CutFuelValve], &[CutFuelValve, ReleaseCargo]] {
+        check_resumption_with_dead_actuator(actions, 5);
+    }
+}
+
+/// An expected failure (journal/bug-486-gateway-restart-with-dead-actuator.md).
+#[test]
+#[should_panic(expected = "a command was not resumed")]
+fn p2_dead_actuator_costs_no_other_command_after_a_gateway_outage_of_2_s() {
+    check_resumption_with_dead_actuator(&[CommandAction::CutFuelValve], TWO_SECONDS_FRAMES);
+}
+
+#[test]
+fn p3_overtaken_command_is_not_resumed_while_only_a_dead_actuator_s_device_remembers_that() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(150);
+    aircraft.drop_packets(|packet| packet.receiver == Process::FUEL || matches!(packet.message, Message::Records(_)));
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 120_000);
+    aircraft.run_frames(1);
+    let backup = aircraft.back_up_journal();
+    aircraft.submit_command("restart", CommandAction::RestartEngine, None, 10_000);
+    aircraft.wait_for_state("restart", CommandState::Executed, TWO_SECONDS_FRAMES);
+    [Process::GATEWAY, Process::ENGINE].into_iter().for_each(|process| aircraft.kill_process(process));
+    aircraft.run_frames(2);
+    Process::COMPUTERS.into_iter().for_each(|computer| aircraft.restart_process(computer, Disk::Empty));
+    aircraft.clear_filters();
+    aircraft.restore_journal(backup);
+    aircraft.run_frames(500);
+    assert_eq!(aircraft.history.list_executed_ids(), ["restart"]);
+}
+
+#[test]
+fn p3_new_leader_gives_a_stalled_setpoint_no_full_validity_ahead_of_a_fuel_cut() {
+    for failure_frames in [30, 45, 55] {
+        let mut aircraft = Aircraft::start_with_replicas();
+        Process::SENSORS.into_iter().for_each(|sensor| aircraft.kill_process(sensor));
+        aircraft.run_frames(5);
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.run_frames(failure_frames);
+        aircraft.kill_process(Process::GATEWAY);
+        aircraft.run_frames(13);
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES - failure_frames - 13);
+    }
+}
+
+/// An expected failure (journal/bug-488-second-actuator-answers-only-probes.md).
+#[test]
+#[should_panic(expected = "the fuel cut has waited for over 2 s")]
+fn p3_waits_for_a_dead_and_a_partitioned_actuator_overlap() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(Process::CARGO);
+    aircraft.drop_packets(|packet| packet.receiver == Process::ENGINE && Process::CONTROLLERS.contains(&packet.sender));
+    aircraft.release_cargo("release");
+    aircraft.submit_command("restart", CommandAction::RestartEngine, None, 10_000);
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    let frame_count =
+        aircraft.wait_until(500, |aircraft| aircraft.history.get_state("cut") == Some(CommandState::Executed));
+    assert!(frame_count <= TWO_SECONDS_FRAMES, "the fuel cut has waited for over 2 s: {frame_count} frames");
+}
+
+#[test]
+fn p3_unread_mark_of_another_actuator_delays_a_fuel_cut_by_at_most_2_s() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft
+        .drop_packets(|packet| packet.sender == Process::CARGO && matches!(packet.message, Message::MarkReply { .. }));
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(TWO_SECONDS_FRAMES);
+    aircraft.submit_new_id("release", CommandAction::ReleaseCargo);
+    aircraft.submit_new_id("cut", CommandAction::CutFuelValve);
+    aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
+}
+
+#[test]
+fn p2_command_ahead_of_a_fuel_cut_outlasts_the_read_of_its_mark_on_a_long_link() {
+    let mut aircraft = start_with_ground_round_trip(65);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.submit_new_id("release", CommandAction::ReleaseCargo);
+    aircraft.submit_new_id("cut", CommandAction::CutFuelValve);
+    aircraft.wait_for_state("cut", CommandState::Executed, 450);
+    assert_eq!(aircraft.history.list_executed_ids(), ["release", "cut"]);
 }
 
 #[test]
