@@ -26,7 +26,7 @@ The grace ended 1.7 s after the cut's issue, which gave 1.9 s behind restarts at
 **Failed attempt.** Postponing at any round trip raised the wait at 1.4 s from 3.4 s to 4.3 s behind a dead actuator and a setpoint, and from 3.5 s to over 8 s behind 60 healthy setpoints: a version arrives almost expired there.
 Postponing only the first actuator's commands helped a setpoint behind a dead actuator in 6 of 10 phases at 1.2 s, and cost 2.9 s in the opposite order.
 
-**What stays.** Above 0.6 s the wait behind a dead actuator is up to 3.1 s at 1.2 s, and 3.4 s above 1.3 s. Behind restarts it is 2.3 s at 0.6 s, and up to 3.9 s at 1.2 s.
+**What stays.** Above 0.6 s the wait behind a dead actuator is up to 3.1 s at 1.2 s, and 3.4 s above 1.3 s. Behind restarts it is up to 2.4 s from 0.4 to 0.6 s, and [up to 4.3 s](bug-436-restart-ahead-of-fuel-cut-on-longer-link.md) above that.
 
 **Tests.** `p3_dead_actuator_is_given_up_within_2_s_up_to_a_round_trip_of_600_ms` and `p3_versions_for_new_boots_delay_a_fuel_cut…`.
 

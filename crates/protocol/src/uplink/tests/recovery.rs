@@ -150,12 +150,16 @@ fn command_is_resumed_only_above_every_mark_of_complete_chains() {
     let (own, later) = (create_command(5, ReleaseCargo), create_command(6, CutFuelValve));
     let restarted = Command { incarnation: Incarnation([1; 8]), ..later.clone() };
     let forgotten = create_fork(4, CutFuelValve);
-    for (later, fuel_mark, is_resumed) in [
-        (&later, Some(None), true),
-        (&later, Some(Some(later.compute_mark())), false),
-        (&later, Some(Some(forgotten.compute_mark())), false),
-        (&later, None, false),
-        (&restarted, Some(None), false),
+    // Only a command that had expired at the start can have been overtaken by one whose mark is unread.
+    let expired = Command { expiry: FRAME - 3, ..own.clone() };
+    for (own, later, fuel_mark, is_resumed) in [
+        (&own, &later, Some(None), true),
+        (&own, &later, Some(Some(later.compute_mark())), false),
+        (&own, &later, Some(Some(forgotten.compute_mark())), false),
+        (&own, &later, None, true),
+        (&expired, &later, None, false),
+        (&expired, &later, Some(None), true),
+        (&own, &restarted, Some(None), false),
     ] {
         let mut gateway = restart_with_commands(&[own.clone(), later.clone()]);
         gateway.logs.insert(Process::CONTROLLERS[0], Vec::new());
