@@ -9,6 +9,24 @@ use crate::service::{Service, run_gerrow};
 use crate::wait::wait_until;
 
 #[test]
+fn full_airframe_disk_raises_an_alert_and_an_event_until_it_is_repaired() {
+    let directory = tempdir().unwrap();
+    let service = Service::start_process(directory.path(), UP);
+    service.wait_until_healthy(None);
+    let [checkpoint, backup, link] =
+        ["data/data/aircraft-0/airframe/checkpoint", "backup", "link"].map(|name| directory.path().join(name));
+    wait_until("the first checkpoint", || fs::hard_link(&checkpoint, &backup).ok());
+    std::os::unix::fs::symlink("/dev/full", &link).unwrap();
+    for (source, kind, has_alert) in [(link, "disk_failed", true), (backup, "recovered", false)] {
+        fs::rename(source, &checkpoint).unwrap();
+        service.wait_for_aircraft(|aircraft| aircraft["alert_reasons"].to_string().contains("checkpoint") == has_alert);
+        let path = format!("/v1/history/events?kind={kind}");
+        service.wait_for_json(&path, |page| page["events"].to_string().contains("checkpoint"));
+    }
+    service.stop_process();
+}
+
+#[test]
 fn full_record_disk_raises_an_alert_and_a_metric_and_fails_the_check() {
     let directory = tempdir().unwrap();
     let service = Service::start_process(directory.path(), UP);

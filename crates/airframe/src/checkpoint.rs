@@ -397,12 +397,11 @@ fn iter_newest_writes(writes: &Receiver<CheckpointWrite>) -> impl Iterator<Item 
 /// Writes checkpoints on other threads, so that the sensors' quantities never wait for a disk.
 pub(crate) struct CheckpointWriter {
     threads: Vec<(SyncSender<CheckpointWrite>, JoinHandle<()>)>,
-    /// Each synced write and each failed one.
     pub results: Receiver<(CheckpointWrite, io::Result<()>)>,
 }
 
 impl CheckpointWriter {
-    /// `wake_reader` is called after each result.
+    /// `wake_reader` is called after each synced write and each failed one.
     pub fn start_threads(aircraft_count: usize, wake_reader: impl Fn() + Clone + Send + 'static) -> io::Result<Self> {
         let (result_sender, results) = mpsc::channel();
         let start_thread = |_| {
@@ -414,7 +413,8 @@ impl CheckpointWriter {
                     true => states.entry(write.aircraft).or_default().write_synced(&write, File::sync_data),
                     false => write.file.write_slot(Slot::Unsynced, &write.checkpoint).map(drop),
                 };
-                if (write.is_synced || result.is_err()) && result_sender.send((write, result)).is_ok() {
+                let is_urgent = write.is_synced || result.is_err();
+                if result_sender.send((write, result)).is_ok() && is_urgent {
                     wake_reader();
                 }
             };

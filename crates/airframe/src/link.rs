@@ -44,7 +44,8 @@ const LANE_WORD_COUNT: usize =
 const REPORT_INDEX: usize = QuantitiesMailbox::WORD_COUNT;
 const CHECKPOINT_INDEX: usize = REPORT_INDEX + ReportMailbox::WORD_COUNT;
 const HOST_STOP_INDEX: usize = CHECKPOINT_INDEX + CheckpointMemory::WORD_COUNT;
-const LANES_INDEX: usize = HOST_STOP_INDEX + 1;
+const DISK_FAILURE_INDEX: usize = HOST_STOP_INDEX + 1;
+const LANES_INDEX: usize = DISK_FAILURE_INDEX + 1;
 
 /// The size of a link's memory.
 pub const LINK_BYTES: usize = 8 * (LANES_INDEX + MAX_LANE_COUNT * LANE_WORD_COUNT);
@@ -115,6 +116,15 @@ impl AirframeLink {
 
     pub(crate) fn take_report(&self, seen_version: &mut u64) -> Option<SurfaceReport> {
         (Mailbox(&self.memory[REPORT_INDEX..]) as ReportMailbox).take_value(seen_version)
+    }
+
+    pub(crate) fn set_disk_failing(&self, is_failing: bool) {
+        self.memory[DISK_FAILURE_INDEX].store(is_failing.into(), Ordering::Relaxed);
+    }
+
+    /// Returns whether the airframe's host fails to write its checkpoint.
+    pub(crate) fn is_disk_failing(&self) -> bool {
+        self.memory[DISK_FAILURE_INDEX].load(Ordering::Relaxed) != 0
     }
 
     pub(crate) fn write_request(&self, lane: usize, request: &SurfaceRequest) {

@@ -76,4 +76,8 @@ impl SurfacesDriver for LinkLane {
     fn receive_report(&mut self) -> Option<SurfaceReport> {
         self.link.take_report(&mut self.report_version)
     }
+
+    fn is_storage_failing(&self) -> bool {
+        self.link.is_disk_failing()
+    }
 }

@@ -69,7 +69,10 @@ pub(crate) enum Item {
         lane: u8,
         message: LaneMessage,
     },
-    Report(Box<SurfaceReport>),
+    Report {
+        report: Box<SurfaceReport>,
+        is_disk_failing: bool,
+    },
     /// `None` silences the sensors.
     Quantities(Option<Quantities>),
     ReplicaRequest(ReplicaRequest),

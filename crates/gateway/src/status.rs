@@ -17,6 +17,7 @@ pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool 
     let get_gap_key = |gap: &Gap| (gap.actuator, gap.is_progressing, std::mem::discriminant(&gap.cause));
     (previous.mode, previous.accepts_commands) != (current.mode, current.accepts_commands)
         || (&previous.unrecorded, &previous.unresponsive) != (&current.unrecorded, &current.unresponsive)
+        || is_storage_failing(previous) != is_storage_failing(current)
         || previous.gaps.iter().map(get_gap_key).ne(current.gaps.iter().map(get_gap_key))
         || previous.processes.iter().map(get_key).ne(current.processes.iter().map(get_key))
 }
@@ -219,6 +220,9 @@ pub fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
     if let Some(names) = format_processes(&status.unrecorded) {
         alerts.push((AlertLevel::Warning, format!("the flight record of {names} is not being written")));
     }
+    if is_storage_failing(status) {
+        alerts.push((AlertLevel::Warning, "the airframe can't write its checkpoint".into()));
+    }
     if let Some(names) = format_processes(&status.unresponsive) {
         let level = if is_uplink_down(status) { AlertLevel::Critical } else { AlertLevel::Warning };
         alerts.push((level, format!("the gateway hears {names}, but its datagrams don't arrive there")));
@@ -236,6 +240,10 @@ fn format_processes(processes: &[Process]) -> Option<String> {
 pub fn is_uplink_down(status: &AircraftStatus) -> bool {
     let heard_count = status.processes.iter().filter(|process| process.health != Health::Silent).count();
     heard_count > 0 && status.unresponsive.len() == heard_count
+}
+
+fn is_storage_failing(status: &AircraftStatus) -> bool {
+    status.surfaces.as_ref().is_some_and(|report| report.is_storage_failing)
 }
 
 fn is_surface_silent(status: &AircraftStatus) -> bool {

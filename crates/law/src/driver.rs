@@ -48,6 +48,11 @@ pub trait SurfacesDriver {
     /// Returns a report that no earlier call has returned; the newest is enough. The lane calls this whenever it wakes,
     /// and wakes every 2 ms while it waits for one.
     fn receive_report(&mut self) -> Option<SurfaceReport>;
+
+    /// Returns whether the device fails to store its memory. That raises an alert and an event, and changes no output.
+    fn is_storage_failing(&self) -> bool {
+        false
+    }
 }
 
 /// A discrete actuator's connection to its valve or release. The descriptor is readable while a reply waits.

@@ -53,6 +53,7 @@ pub struct OnboardNode {
     observer: Observer,
     pid: u32,
     is_record_failing: bool,
+    is_storage_failing: bool,
     heartbeat_count: u64,
     heartbeat_period: Option<u64>,
     challenge_nonce: u64,
@@ -87,6 +88,7 @@ impl OnboardNode {
             observer: Observer::new(process, topology),
             pid: config.pid,
             is_record_failing: false,
+            is_storage_failing: false,
             heartbeat_count: 0,
             heartbeat_period: None,
             challenge_nonce: 0,
@@ -117,6 +119,7 @@ impl OnboardNode {
             && report.has_flown()
         {
             report.sensor_faults = self.observer.get_sensor_faults();
+            report.is_storage_failing = self.is_storage_failing;
             // A silent surface causes no recorded event, since the lane can't know its state.
             let is_safe = report.safe_state && report.has_started() || report.is_surface_silent;
             self.observer.set_own_condition(Condition::SafeState, is_safe);
@@ -232,6 +235,8 @@ impl Node for OnboardNode {
     fn set_condition(&mut self, condition: Condition, is_active: bool) {
         if condition == Condition::RecordFailing {
             self.is_record_failing = is_active;
+        } else if condition == Condition::StorageFailing {
+            self.is_storage_failing = is_active;
         }
         self.observer.set_own_condition(condition, is_active);
     }

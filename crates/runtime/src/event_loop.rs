@@ -136,7 +136,9 @@ impl EventLoop {
                 None => {}
             }
             node.set_condition(Condition::RecordFailing, self.recorder.get_ring().is_record_failing());
-            node.set_condition(Condition::StorageFailing, self.storage.is_failing());
+            let is_device_failing =
+                matches!(&self.driver, Some(ActuatorDriver::Surfaces(driver)) if driver.is_storage_failing());
+            node.set_condition(Condition::StorageFailing, self.storage.is_failing() || is_device_failing);
             node.set_condition(Condition::StorageDamaged, self.storage.was_damaged());
             let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));
             self.perform_actions(now_ns, node, finish_actions)?;

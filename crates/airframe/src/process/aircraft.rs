@@ -28,6 +28,8 @@ type ReportNews = (Epoch, [Option<u64>; MAX_LANE_COUNT], Sequence, Option<Mark>)
 /// An output goes to the airframe's host in this many consecutive ticks. With a lane down the surface needs both others,
 /// so at 1% loss one datagram would miss 20,000 frames in a million, two 200, and three 2.
 const OUTPUT_SEND_COUNT: u8 = 3;
+/// The disk is failing once no write has succeeded for this long since one was queued. That covers errors and stalls.
+const WRITE_TIMEOUT_NS: i64 = 5_000_000_000;
 
 /// The device of a lane on this host.
 struct LaneDevice {
@@ -62,6 +64,8 @@ pub(super) struct ServedAircraft {
     /// The step of the checkpoint that this boot has read from the disk, until `local_replica` has this boot's first.
     stored_step: Option<u64>,
     file: CheckpointFile,
+    /// The running time of the first write that was queued after the last successful one.
+    pending_write_ns: Option<i64>,
     state: AirframeState,
     clock: RunningClock,
 }
@@ -121,6 +125,7 @@ impl ServedAircraft {
             local_replica,
             stored_step,
             file,
+            pending_write_ns: None,
             state,
             clock: RunningClock::new(io.now_ns),
         })
@@ -146,7 +151,10 @@ impl ServedAircraft {
                     airframe.queue_lane_message(lane.into(), message);
                 }
             }
-            (Item::Report(report), _) if is_from_airframe => self.link.write_report(&report),
+            (Item::Report { report, is_disk_failing }, _) if is_from_airframe => {
+                self.link.set_disk_failing(is_disk_failing);
+                self.link.write_report(&report);
+            }
             (Item::Quantities(quantities), _) if is_from_airframe => self.link.write_quantities(io.now_ns, quantities),
             (Item::ReplicaReply(reply), _) => self.call_airframe(false, io, |airframe, time, actions| {
                 airframe.handle_replica_reply((sender, reply), time, actions)
@@ -176,7 +184,17 @@ impl ServedAircraft {
         self.call_airframe(false, io, |airframe, time, actions| airframe.handle_physics_reply(reply, time, actions));
     }
 
-    pub fn handle_synced(&mut self, checkpoint: &Checkpoint, io: &mut ProcessIo) {
+    pub fn handle_completed_write(&mut self, write: &CheckpointWrite, io: &mut ProcessIo) {
+        self.pending_write_ns = None;
+        if matches!(self.state, AirframeState::Local(_)) {
+            self.link.set_disk_failing(false);
+        }
+        if write.is_synced {
+            self.handle_synced(&write.checkpoint, io);
+        }
+    }
+
+    fn handle_synced(&mut self, checkpoint: &Checkpoint, io: &mut ProcessIo) {
         self.local_replica.iter().for_each(|replica| replica.write_synced_step(checkpoint.step));
         if let AirframeState::Remote(replica) = &mut self.state {
             let reply = replica.handle_synced(checkpoint.version);
@@ -325,8 +343,12 @@ impl ServedAircraft {
         if std::mem::replace(&mut self.last_news, news) != news {
             io.mark_urgent(&self.lane_hosts);
         }
+        if self.pending_write_ns.is_some_and(|queued_ns| self.clock.running_ns - queued_ns >= WRITE_TIMEOUT_NS) {
+            self.link.set_disk_failing(true);
+        }
         self.link.write_report(&report);
-        io.queue_item(&self.lane_hosts, self.number, &Item::Report(report));
+        let item = Item::Report { report, is_disk_failing: self.link.is_disk_failing() };
+        io.queue_item(&self.lane_hosts, self.number, &item);
     }
 
     fn store_checkpoint(&mut self, checkpoint: Box<Checkpoint>, is_synced: bool, io: &mut ProcessIo) {
@@ -348,7 +370,8 @@ impl ServedAircraft {
         }
     }
 
-    fn queue_write(&self, checkpoint: Box<Checkpoint>, is_synced: bool, io: &ProcessIo) {
+    fn queue_write(&mut self, checkpoint: Box<Checkpoint>, is_synced: bool, io: &ProcessIo) {
+        self.pending_write_ns.get_or_insert(self.clock.running_ns);
         io.writer.queue_write(CheckpointWrite {
             aircraft: self.number,
             file: self.file.clone(),

@@ -150,7 +150,7 @@ impl<'a> DeviceProcess<'a> {
         while let Ok((write, result)) = self.io.writer.results.try_recv() {
             let was_failing = std::mem::replace(&mut self.is_disk_failing, result.is_err());
             match (result, self.aircraft.get_mut(&write.aircraft)) {
-                (Ok(()), Some(aircraft)) => aircraft.handle_synced(&write.checkpoint, &mut self.io),
+                (Ok(()), Some(aircraft)) => aircraft.handle_completed_write(&write, &mut self.io),
                 (Err(error), _) if !was_failing => {
                     print_warning!(
                         "warning: cannot write {}: {error}; free space or repair the disk",

@@ -88,6 +88,28 @@ fn stalled_disk_stops_neither_an_effect_nor_the_outputs() {
 }
 
 #[test]
+fn stalled_disk_is_reported_to_a_lane_on_another_host_until_a_write_succeeds() {
+    let hosts = start_hosts::<4>(None);
+    let (driver, path) = (hosts[1].open_surfaces_driver(0), hosts[AIRFRAME_HOST].get_checkpoint_path());
+    hosts[AIRFRAME_HOST].start_actuator(ReleaseCargo).execute_command(1);
+    let fifo_path = path.with_extension("fifo");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, rustix::fs::Mode::RWXU).unwrap();
+    fs::rename(fifo_path, &path).unwrap();
+    let mut lane = hosts[1].start_lane(0);
+    let mut wait_for_state = |is_failing| {
+        wait_until("the disk's state", || {
+            lane.request_report(None);
+            (driver.is_storage_failing() == is_failing).then_some(())
+        })
+    };
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| wait_for_state(true)));
+    let _reader = fs::File::options().read(true).write(true).open(&path).unwrap();
+    fs::remove_file(path).unwrap();
+    assert!(result.is_ok());
+    wait_for_state(false);
+}
+
+#[test]
 fn p4_p5_physics_gets_only_timely_outputs_of_two_lanes_and_then_the_safe_output() {
     let (address, physics) = start_physics();
     let hosts = start_hosts::<4>(Some(address));

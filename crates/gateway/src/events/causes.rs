@@ -50,6 +50,10 @@ pub fn describe_condition(
         Condition::RecordFailing => {
             ((DiskFailed, "can't write its flight record"), (Recovered, "writes its flight record again"))
         }
+        Condition::StorageFailing if subject.get_lane().is_some() => (
+            (DiskFailed, "reports that the airframe can't write its checkpoint"),
+            (Recovered, "reports that the airframe writes its checkpoint again"),
+        ),
         Condition::StorageFailing => {
             ((DiskFailed, "can't write its data file"), (Recovered, "writes its data file again"))
         }

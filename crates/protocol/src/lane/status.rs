@@ -183,6 +183,7 @@ impl Lane {
             missed_count,
             // The observer fills them in.
             sensor_faults: Default::default(),
+            is_storage_failing: false,
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct LaneReport {
     pub safe_state: bool,
     /// The lane gets no report from the surface, so the other fields are old.
     pub is_surface_silent: bool,
+    /// The surface fails to store its memory.
+    pub is_storage_failing: bool,
     pub active_controller: u8,
     pub recent_applied: u64,
     /// The frames missed since the aircraft's first output.

@@ -48,6 +48,7 @@ fn create_heartbeat(process: Process) -> Heartbeat {
         applied: Some(create_record(FRAME, Digest::GENESIS)),
         safe_state: false,
         is_surface_silent: false,
+        is_storage_failing: false,
         sensor_faults: Default::default(),
         active_controller: 0,
         recent_applied: 0,
