@@ -23,6 +23,7 @@ VARIANTS = {
     "added_aircraft_strands_journal_rows": ["--executed"],
     "added_hosts_and_gateway_execute_again": ["--prepend"],
     "added_hosts_reset_airframe": ["--from-up"],
+    "airframe_disk_fault_has_no_alert": ["--io-error"],
     "airframe_restart_inflates_missed_count": ["--power-cut"],
     "bus_partition_reported_healthy": ["--fuel"],
     "changed_roles_false_violations": ["--regrow", "--second-airframe", "--five-to-airframe"],
