@@ -24,6 +24,10 @@ ends its process, no frame is withheld for a setpoint that doesn't help.
 up to 1.2 s. `no_reset_is_withheld_for_setpoints_with_which_the_law_fails_too` and `p2_setpoint_is_not_rolled_back_after_failures_that_the_samples_caused_soon_after_each_reset` cover the invariants.
 `check_failure_after_each_reset` and `check_crash_on_samples` in `tests/failing_law.rs` do so on real processes. In the script, the rollback took 2.9 to 4.1 s for a panic, an abort and an overrun.
 
+**A wrong first version.** The replay judged a step only by its CPU time. The script's law then polled the wall clock for 25 ms, and on saturated cores one of four runs rolled back the altitude instead, and another nothing.
+A step that takes a frame on the wall clock now fails the replay (`p2_replay_fails_if_a_step_takes_a_frame_or_half_a_frame_of_cpu_time`). Such a law need not get a frame of CPU time, which is the limit below, so the
+script's now computes for 25 ms of it.
+
 **Cost.** Wire version 6, and 34 KiB of shared memory for each channel. An ordinary frame copies its samples once more. Each of the 160 frames after a reset has two writes to shared memory and two readings of the
 CPU time. A law that has crashed after three resets, and then recovers by itself, flies up to 6 s later.
 

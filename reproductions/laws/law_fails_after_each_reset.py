@@ -25,11 +25,15 @@ from fleet import run_main, wait_until
 BODY = """
 state.latch = if setpoints.heading_deg >= 210.0 { state.latch + 1 } else { -25 };
 if state.latch >= 10 {
-    let start = std::time::Instant::now();
+    let read_cpu_time_ns = || {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        time.tv_sec * 1_000_000_000 + time.tv_nsec
+    };
+    let start_ns = read_cpu_time_ns();
     match setpoints.heading_deg as u32 {
         210 => panic!("planted failure"),
         211 => std::process::abort(),
-        _ => while start.elapsed().as_millis() < 25 {},
+        _ => while read_cpu_time_ns() - start_ns < 25_000_000 {},
     }
 }
 """

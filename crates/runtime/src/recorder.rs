@@ -104,8 +104,8 @@ impl RunStore for Mailbox {
         self.post_message(run).expect("the mailbox has LawRun::MAX_BYTES");
     }
 
-    fn read_cpu_time_ns(&self) -> i64 {
-        read_thread_cpu_time_ns()
+    fn read_clocks_ns(&self) -> (i64, i64) {
+        (read_monotonic_ns(), read_thread_cpu_time_ns())
     }
 }
 

@@ -16,7 +16,7 @@ use gerrow_law::{Law, LawError, Samples, Setpoints};
 use gerrow_record::{Digest, FRAME_NS, Frame, Sequence};
 use serde::{Deserialize, Serialize};
 
-use super::reset_guard::MIN_OUTAGE_NS;
+use super::reset_guard::{self, MIN_OUTAGE_NS};
 use super::states::{Computed, StateCache};
 use crate::message::Command;
 
@@ -37,8 +37,8 @@ pub trait RunStore {
 
     fn write_run(&self, run: &LawRun);
 
-    /// Returns the CPU time of this thread.
-    fn read_cpu_time_ns(&self) -> i64;
+    /// Returns a monotonic time, and the CPU time of this thread.
+    fn read_clocks_ns(&self) -> (i64, i64);
 }
 
 /// The latest run.
@@ -107,9 +107,9 @@ impl LateFailures {
         self.store.iter().for_each(|store| store.write_run(&self.run));
     }
 
-    /// Forgets all failures if no reset has been due within [`MAX_RUN_FRAMES`] of `frame`.
-    fn expire_run(&mut self, frame: Frame) {
-        if self.run.reset_frame.is_some_and(|reset_frame| frame.0.abs_diff(reset_frame.0) > MAX_RUN_FRAMES) {
+    /// Forgets all failures if no reset has been due within `max_age_frames` of `frame`.
+    fn expire_run(&mut self, frame: Frame, max_age_frames: u64) {
+        if self.run.reset_frame.is_some_and(|reset_frame| frame.0.abs_diff(reset_frame.0) > max_age_frames) {
             *self = Self { store: self.store.take(), ..Self::default() };
             self.store_run();
         }
@@ -129,7 +129,7 @@ impl LateFailures {
         (parent, states): (&Computed, &StateCache),
         compute_child: impl FnOnce() -> Result<T, LawError>,
     ) -> Result<T, LawError> {
-        self.expire_run(frame);
+        self.expire_run(frame, MAX_RUN_FRAMES);
         if self.run.reset_frame.is_none() {
             return compute_child();
         }
@@ -143,7 +143,7 @@ impl LateFailures {
         // The call counts as a crash until it returns.
         (self.run.is_open, self.run.retry_frame, self.run.failure) = (true, Frame(0), Some(CallFailure::Outage));
         self.store_run();
-        let (result, cpu_time_ns) = measure_cpu_time_ns(self.store.as_deref(), compute_child);
+        let (result, _, cpu_time_ns) = measure_call(self.store.as_deref(), compute_child);
         if cpu_time_ns < MIN_OUTAGE_NS {
             let has_failed = cpu_time_ns >= FRAME_NS || matches!(result, Err(LawError::Failed(_)));
             self.run.failure = has_failed.then_some(CallFailure::Error);
@@ -177,7 +177,8 @@ impl LateFailures {
 
     /// Ends the run, since a reset on `parent_setpoints` is due in `frame`. Fails if that reset is withheld.
     pub fn check_reset(&mut self, frame: Frame, parent_setpoints: (Setpoints, Sequence)) -> Result<(), LawError> {
-        self.expire_run(frame);
+        // A hang and this process's restart may have followed the run's last call.
+        self.expire_run(frame, 2 * MAX_RUN_FRAMES);
         self.parent_setpoints = Some(parent_setpoints);
         let run = &mut self.run;
         run.reset_frame = Some(frame);
@@ -255,7 +256,7 @@ impl LateFailures {
         replay.polled_frame = Some(frame);
         let mut total_cpu_time_ns = 0;
         for (setpoints, samples) in replay.remaining_steps.by_ref().take(MAX_REPLAY_STEPS_PER_FRAME) {
-            let (result, cpu_time_ns) = measure_cpu_time_ns(self.store.as_deref(), || {
+            let (result, duration_ns, cpu_time_ns) = measure_call(self.store.as_deref(), || {
                 let state = match replay.state.take() {
                     Some(state) => state,
                     None => law.initialize_state(&law.get_description().safe_output, &setpoints)?,
@@ -263,7 +264,8 @@ impl LateFailures {
                 law.compute_step(&state, &samples, &setpoints, replay.state.insert(Vec::new()))
             });
             total_cpu_time_ns += cpu_time_ns;
-            if result.is_err() || cpu_time_ns >= FRAME_NS / 2 {
+            // A law that polls a clock overruns with little CPU time on a loaded core.
+            if result.is_err() || duration_ns >= FRAME_NS || cpu_time_ns >= FRAME_NS / 2 {
                 replay.has_succeeded = Some(false);
                 return;
             } else if total_cpu_time_ns >= MAX_REPLAY_CPU_TIME_PER_FRAME_NS {
@@ -274,8 +276,84 @@ impl LateFailures {
     }
 }
 
-fn measure_cpu_time_ns<T>(store: Option<&dyn RunStore>, call: impl FnOnce() -> T) -> (T, i64) {
-    let read_cpu_time_ns = || store.map_or(0, RunStore::read_cpu_time_ns);
-    let start_ns = read_cpu_time_ns();
-    (call(), read_cpu_time_ns() - start_ns)
+fn measure_call<T>(store: Option<&dyn RunStore>, call: impl FnOnce() -> T) -> (T, i64, i64) {
+    reset_guard::measure_call(|| store.map_or((0, 0), RunStore::read_clocks_ns), call)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use gerrow_law::{Autopilot, ControlLaw, create_law};
+
+    use super::*;
+
+    /// Each reading advances its clocks by `step_ns`.
+    struct SteppingClocks {
+        step_ns: (i64, i64),
+        read_count: Cell<i64>,
+    }
+
+    impl RunStore for SteppingClocks {
+        fn read_run(&self) -> Option<LawRun> {
+            None
+        }
+
+        fn write_run(&self, _: &LawRun) {}
+
+        fn read_clocks_ns(&self) -> (i64, i64) {
+            let read_count = self.read_count.replace(self.read_count.get() + 1);
+            (read_count * self.step_ns.0, read_count * self.step_ns.1)
+        }
+    }
+
+    #[test]
+    fn p2_replay_fails_if_a_step_takes_a_frame_or_half_a_frame_of_cpu_time() {
+        for (step_ns, expected) in
+            [((1000, 1000), true), ((FRAME_NS, 1000), false), ((FRAME_NS / 2, FRAME_NS / 2), false)]
+        {
+            let mut failures = LateFailures::new(Rc::new(SteppingClocks { step_ns, read_count: Cell::new(0) }));
+            let (law, sequence) = (create_law(Autopilot), Sequence(1));
+            let sample =
+                law.get_description().sensor_fields.iter().map(|field| (field.min + field.max) / 2.0).collect();
+            let remaining_steps = vec![(Autopilot::INITIAL_SETPOINTS, [Some(sample), None, None])].into_iter();
+            failures.replay = Some(Replay {
+                sequence,
+                remaining_steps,
+                state: None,
+                has_succeeded: None,
+                is_awaited: true,
+                polled_frame: None,
+            });
+            failures.advance_replay(Frame(1), &*law);
+            assert_eq!(failures.get_replay_result(sequence), Some(expected), "step_ns {step_ns:?}");
+        }
+    }
+
+    #[test]
+    fn hang_at_the_end_of_the_longest_run_counts_after_the_restart() {
+        let run = LawRun {
+            reset_frame: Some(Frame(0)),
+            is_open: true,
+            failure: Some(CallFailure::Outage),
+            failed_run_count: MIN_FAILED_RUN_COUNT - 1,
+            ..LawRun::default()
+        };
+        let mut failures = LateFailures { run, ..LateFailures::default() };
+        assert!(failures.check_reset(Frame(MAX_RUN_FRAMES + 60), (Autopilot::INITIAL_SETPOINTS, Sequence(1))).is_err());
+    }
+
+    #[test]
+    fn longest_run_fits_max_bytes_with_a_mailbox_s_header() {
+        let samples = std::array::from_fn(|_| Some([0.0; gerrow_law::MAX_FIELD_COUNT].into_iter().collect()));
+        let run = LawRun {
+            reset_frame: Some(Frame(u64::MAX)),
+            steps: vec![(Autopilot::INITIAL_SETPOINTS, samples); MAX_RUN_FRAMES as usize + 1],
+            failure: Some(CallFailure::Outage),
+            failed_setpoints: Some(Autopilot::INITIAL_SETPOINTS),
+            retry_frame: Frame(u64::MAX),
+            ..LawRun::default()
+        };
+        assert!(postcard::to_slice(&run, &mut [0; LawRun::MAX_BYTES - 16]).is_ok());
+    }
 }

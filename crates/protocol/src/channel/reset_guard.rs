@@ -85,7 +85,7 @@ impl ResetGuard {
             counter.set_failure_count(if is_outage == was_outage { last_count + 1 } else { 1 });
         };
         count_failure(FailureCause::Crash, true);
-        let (result, duration_ns, cpu_time_ns) = measure_call(&**counter, compute_reset);
+        let (result, duration_ns, cpu_time_ns) = measure_call(|| counter.read_clocks_ns(), compute_reset);
         match (&result, last) {
             _ if cpu_time_ns >= FRAME_NS => count_failure(FailureCause::Computation, duration_ns >= MIN_OUTAGE_NS),
             _ if duration_ns >= FRAME_NS => count_failure(FailureCause::Delay, duration_ns >= MIN_OUTAGE_NS),
@@ -109,7 +109,7 @@ impl ResetGuard {
         };
         let failure = counter.read_failure().filter(|failure| failure.cause != FailureCause::Delay);
         let failure = failure.ok_or(LawError::Failed("its overruns may be due to the machine's load".into()))?;
-        let (result, _, cpu_time_ns) = measure_call(&**counter, || compute_rollback(failure.samples));
+        let (result, _, cpu_time_ns) = measure_call(|| counter.read_clocks_ns(), || compute_rollback(failure.samples));
         if cpu_time_ns >= FRAME_NS / 2 {
             return Err(LawError::Failed(format!("it takes {} ms with the rollback too", cpu_time_ns / 1_000_000)));
         }
@@ -126,10 +126,10 @@ impl ResetGuard {
 }
 
 /// Returns the result of `call`, its duration and its CPU time, in nanoseconds.
-fn measure_call<T>(counter: &dyn FailureCounter, call: impl FnOnce() -> T) -> (T, i64, i64) {
-    let (start_ns, start_cpu_ns) = counter.read_clocks_ns();
+pub fn measure_call<T>(read_clocks_ns: impl Fn() -> (i64, i64), call: impl FnOnce() -> T) -> (T, i64, i64) {
+    let (start_ns, start_cpu_ns) = read_clocks_ns();
     let result = call();
-    let (end_ns, end_cpu_ns) = counter.read_clocks_ns();
+    let (end_ns, end_cpu_ns) = read_clocks_ns();
     (result, end_ns - start_ns, end_cpu_ns - start_cpu_ns)
 }
 
