@@ -9,12 +9,12 @@ silence at any message, while 5 frames without one start the next. That fills th
 """
 
 import collections
+import os
 import signal
 import sys
 import time
 
 from fault_injection import enter_private_namespaces
-from fuel_cut_support import signal_processes
 from routed_fleet import RoutedFleet
 
 from fleet import run_main
@@ -32,9 +32,10 @@ def test_sensor_events(binary: str) -> str | None:
             fleet.start_hosts(*fleet.airframe_hosts)
         time.sleep(4)
         pause_us = time.time() * 1e6
-        signal_processes(fleet, signal.SIGSTOP, "sensor:1")
+        pid = fleet.find_processes("sensor:1")[0][1]
+        os.kill(pid, signal.SIGSTOP)
         time.sleep(1)
-        signal_processes(fleet, signal.SIGCONT, "sensor:1")
+        os.kill(pid, signal.SIGCONT)
         time.sleep(6)
         path = f"/v1/history/events?limit=500&since_ms={start_ms}"
         events = fleet.list_pages(fleet.gateway_hosts[0], path, "events")

@@ -7,15 +7,21 @@ Promise: API-9, "Alerts follow the table". Cause: `Monitor::handle_heartbeat` (c
 sets `resumed_ns` only if this leader has heard the process before, so `is_isolated` applies no grace period.
 """
 
+import itertools
+import os
 import signal
 import sys
 import time
 
 from fault_injection import enter_private_namespaces
-from fuel_cut_support import signal_processes
 from routed_fleet import RoutedFleet
 
 from fleet import run_main
+
+
+def signal_controllers(fleet: RoutedFleet, signal_number: int) -> None:
+    for name, aircraft in itertools.product(("controller:0", "controller:1"), range(fleet.aircraft_count)):
+        os.kill(fleet.find_processes(name, aircraft)[0][1], signal_number)
 
 
 def test_actuator_health(binary: str) -> str | None:
@@ -26,12 +32,12 @@ def test_actuator_health(binary: str) -> str | None:
         time.sleep(3)
         leader = fleet.find_leader()
         follower = next(host for host in fleet.gateway_hosts if host != leader)
-        signal_processes(fleet, signal.SIGSTOP, "controller:0", "controller:1")
+        signal_controllers(fleet, signal.SIGSTOP)
         time.sleep(28)
         if "--control" not in sys.argv:
             fleet.stop_hosts(leader)
         time.sleep(3)
-        signal_processes(fleet, signal.SIGCONT, "controller:0", "controller:1")
+        signal_controllers(fleet, signal.SIGCONT)
         start_time, critical_duration_s = time.monotonic(), 0.0
         while (elapsed_s := time.monotonic() - start_time) < 9:
             statuses = fleet.get_json(follower, "/v1/aircraft")["aircraft"]
