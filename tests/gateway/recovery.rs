@@ -95,3 +95,14 @@ fn history_of_an_empty_journal_has_the_commands_of_an_unreachable_aircraft() {
     fleet.replace_gateway(remove_directory);
     assert!(!list_states(&fleet, "").is_empty(), "the history omits the release");
 }
+
+#[test]
+#[should_panic(expected = "commands_total has fallen")]
+fn command_counts_survive_the_loss_of_the_journal() {
+    let fleet = Fleet::start_processes(1);
+    assert_eq!(fleet.run_uplink(0, "drop", "release-cargo", None).state, CommandState::Executed);
+    fleet.restart_gateway(false);
+    assert_eq!(list_states(&fleet, "search=drop"), [CommandState::Executed]);
+    let (_, metrics) = fleet.send_request("GET /metrics", "", "");
+    assert!(metrics.contains("commands_total{state=\"sent\"} 1\n"), "commands_total has fallen");
+}

@@ -125,3 +125,20 @@ fn p2_controller_is_starting_while_it_refills_an_old_segment() {
     }
     assert_history_is_fetched(&mut aircraft, REFUSAL_COUNT);
 }
+
+#[test]
+fn p2_controller_without_an_old_segment_is_first_healthy_after_its_refill() {
+    const REFUSAL_COUNT: usize = 13_000;
+    let mut aircraft = store_history(REFUSAL_COUNT);
+    let wait_for_health = |aircraft: &mut Aircraft, expected| {
+        aircraft
+            .wait_until(2000, |aircraft| aircraft.get_status().processes[CONTROLLER.get_index()].health == expected);
+    };
+    aircraft.kill_process(CONTROLLER);
+    wait_for_health(&mut aircraft, Health::Silent);
+    let disk = &mut aircraft.get_host(CONTROLLER).disk;
+    disk.replace_entries(disk.read_entries());
+    aircraft.restart_process(CONTROLLER, Disk::Keep);
+    wait_for_health(&mut aircraft, Health::Healthy);
+    assert_history_is_fetched(&mut aircraft, REFUSAL_COUNT);
+}

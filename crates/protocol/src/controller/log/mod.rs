@@ -167,8 +167,9 @@ impl CommandLog {
         }
     }
 
+    /// A record that the scrub has not reached counts as missing.
     pub fn lacks_parents(&self) -> bool {
-        !self.missing_parents.marks.is_empty()
+        !self.missing_parents.marks.is_empty() || !self.queries.unscrubbed_marks.is_empty()
     }
 
     /// Asks the gateway for the parents and the outcomes that the log lacks.
