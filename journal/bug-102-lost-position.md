@@ -39,6 +39,8 @@ also rely on the indexes during the start's check, since a fuel cut can't wait f
 **Failed attempt: a scan for every search.** `measure_requests_with_a_million_commands` ran that variant, in the dev profile on shared cores. The medians of its searches were 0.14 to 2.5 s, and the slowest took 3.1 s, past
 the clients' timeout of 3 s. A fleet of 400 stores a million commands in 33 hours and deletes none, so searches of an intact journal would fail for good within days. The adapter searches before each fuel cut.
 
+A bounded check of the entries next to a search's range would find a flipped key, but not a page that has lost a write: that page is a valid index of fewer rows.
+
 Two other fixes need a new format of the journal, and were not built:
 
 - A second copy of each of the ten indexes keeps searches bounded. It needs a new version of the journal, and nearly doubles the pages that a commit writes.

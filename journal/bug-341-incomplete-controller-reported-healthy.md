@@ -11,7 +11,7 @@ journal has, at or below the heads of that catch-up. A datagram that is lost lat
 
 **Failed attempt.** Beginning a catch-up when a controller asked for a second page left it `healthy` until then, and for the whole of a shorter refill. `lacks_parents` alone would flap under packet loss, and stay set after a waiver.
 
-**What stays.** Damage is unknown until the scrub reads it, at up to 1,600 records a second after each start.
+Damage that the scrub had not yet read was [bug 501](bug-501-controller-healthy-before-scrub.md).
 
 **Tests.** `p2_controller_that_starts_with_an_empty_journal_is_healthy_only_after_its_refill` and `p2_controller_is_starting_while_it_refills_an_old_segment`.
 

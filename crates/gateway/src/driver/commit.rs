@@ -84,6 +84,11 @@ fn count_changes(Transaction { writes, edits, events, alerts, .. }: &Transaction
     writes.len() + edits.len() + events.len() + alerts.len()
 }
 
+/// Only a fetch changes a command together with its chain's state.
+pub fn is_fetched_command(write: &ChainWrite) -> bool {
+    write.command.is_some() && write.state.is_some()
+}
+
 impl Committer {
     /// Begins another transaction if the current one is large and ends with another aircraft's write.
     fn begin_write(&mut self, aircraft: u32) {
@@ -108,11 +113,11 @@ impl Committer {
         self.transaction.writes.push(Write { aircraft, id, time_unix_us: read_unix_time_us(), change });
     }
 
-    pub fn add_chain_write(&mut self, aircraft: u32, ChainWrite { actuator, record, command, state }: ChainWrite) {
+    pub fn add_chain_write(&mut self, aircraft: u32, write: ChainWrite) {
+        let (is_fetched, ChainWrite { actuator, record, command, state }) = (is_fetched_command(&write), write);
         if let Some(command) = command {
             self.add_write(aircraft, command.spec.id.clone(), Change::Record(Box::new(command)));
-            // Only a fetch changes a command together with its chain's state.
-            self.collecting.fetched_aircraft.extend(state.is_some().then_some(aircraft));
+            self.collecting.fetched_aircraft.extend(is_fetched.then_some(aircraft));
         }
         self.begin_write(aircraft);
         self.due_time = Some(Instant::now());

@@ -80,7 +80,7 @@ impl<N: UplinkNode> Driver<'_, N> {
                 recovery,
                 early_datagrams: Default::default(),
             };
-            slot.remove_confirmed_ids();
+            slot.update_recovery();
             self.slots.push(slot);
         }
         for (aircraft, records) in open_commands {

@@ -383,7 +383,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             }
             deadline_ns = self.call_node(index, N::poll).deadline_ns;
         }
-        self.slots[index].remove_confirmed_ids();
+        self.slots[index].update_recovery();
         let previous_ns = std::mem::replace(&mut self.slots[index].deadline_ns, deadline_ns);
         if previous_ns != deadline_ns {
             self.timers.remove(&(previous_ns, index));
@@ -415,10 +415,16 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                     }
                 }
                 Action::Record(event) => self.effects.record_event(aircraft, Process::GATEWAY, now_ns, event),
-                Action::Journal(record) => {
+                Action::Journal(mut record) => {
+                    if self.accepted_ids.contains(&record.spec.id) {
+                        slot.remove_provisional_position(&mut record);
+                    }
                     self.effects.committer.add_write(aircraft, record.spec.id.clone(), Change::Record(record));
                 }
-                Action::JournalChain(write) => self.effects.committer.add_chain_write(aircraft, *write),
+                Action::JournalChain(write) => {
+                    slot.recovery.observe_write(&write, self.effects.committer.get_last_position(aircraft));
+                    self.effects.committer.add_chain_write(aircraft, *write);
+                }
                 Action::Actuate(_)
                 | Action::Append(_)
                 | Action::Rewrite(_)

@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use gerrow_protocol::message::RoleReport;
-use gerrow_protocol::uplink::{GapCause, JournalSummary};
+use gerrow_protocol::uplink::{Acceptance, ChainWrite, CommandRecord, GapCause, JournalSummary};
 use gerrow_record::{CommandId, CommandState, Process, Sequence};
 
+use super::commit::is_fetched_command;
 use super::gaps::HOLD_TIMEOUT;
 use super::{Driver, Slot, UplinkNode};
 use crate::inbox::{RECOVERY_TIMEOUT, Recovery};
@@ -20,6 +21,12 @@ pub struct RecoveryState {
     head_sequences: Option<[Sequence; 4]>,
     /// The committed rows without an outcome to which a lost commit may have given one.
     unconfirmed_ids: BTreeSet<CommandId>,
+    /// The highest position that this leadership had assigned before it fetched its first command.
+    last_provisional_position: Option<u64>,
+    /// Each chain's head, with this leadership's writes.
+    written_sequences: [Sequence; 4],
+    /// Whether a controller has reported a later head.
+    is_stale: bool,
 }
 
 impl RecoveryState {
@@ -30,22 +37,58 @@ impl RecoveryState {
         Self {
             head_sequences: is_settled.then_some(head_sequences),
             unconfirmed_ids: in_flight.map(|record| record.spec.id.clone()).collect(),
+            last_provisional_position: None,
+            written_sequences: head_sequences,
+            is_stale: false,
+        }
+    }
+
+    /// `last_position` is the highest in this leadership's earlier writes.
+    pub fn observe_write(&mut self, write: &ChainWrite, last_position: u64) {
+        if is_fetched_command(write) {
+            self.last_provisional_position.get_or_insert(last_position);
+        }
+        if let Some(record) = &write.record
+            && let Some(index) = Process::ACTUATORS.iter().position(|&actuator| actuator == write.actuator)
+        {
+            self.written_sequences[index] = record.sequence.max(self.written_sequences[index]);
         }
     }
 }
 
 impl<N: UplinkNode> Slot<N> {
-    pub(super) fn remove_confirmed_ids(&mut self) {
+    pub(super) fn update_recovery(&mut self) {
+        self.recovery.is_stale |= self.compare_heads(&self.recovery.written_sequences).contains(&Some(false));
         self.recovery.unconfirmed_ids.retain(|id| !self.node.borrow().is_open_and_current(id));
     }
 
-    fn has_controllers_heads(&self) -> bool {
-        let Some(own_sequences) = self.recovery.head_sequences else { return false };
-        Process::CONTROLLERS.into_iter().all(|controller| {
-            let report = self.node.borrow().get_heartbeat(controller).map(|heartbeat| &heartbeat.report);
-            matches!(report, Some(RoleReport::Controller { head_sequences, .. })
-                if head_sequences.iter().zip(&own_sequences).all(|(held, own)| held <= own))
+    /// A final row keeps its position against any fetched command. So one that was assigned before a fetch is removed if
+    /// `record` becomes final while that fetch is due or running.
+    pub(super) fn remove_provisional_position(&self, record: &mut CommandRecord) {
+        let uplink = self.node.borrow();
+        if record.state.is_final()
+            && let Acceptance::Origin(origin) = &mut record.acceptance
+            && (uplink.find_gap_for_other_aircraft().is_some()
+                || self.recovery.is_stale && uplink.iter_gaps().any(|gap| gap.is_progressing))
+        {
+            origin
+                .position
+                .take_if(|position| self.recovery.last_provisional_position.is_none_or(|last| *position <= last));
+        }
+    }
+
+    /// Returns, for each controller that has been heard, whether it has reported no head above `own_sequences`.
+    fn compare_heads(&self, own_sequences: &[Sequence; 4]) -> [Option<bool>; 2] {
+        Process::CONTROLLERS.map(|controller| match &self.node.borrow().get_heartbeat(controller)?.report {
+            RoleReport::Controller { head_sequences, .. } => {
+                Some(head_sequences.iter().zip(own_sequences).all(|(held, own)| held <= own))
+            }
+            _ => None,
         })
+    }
+
+    fn has_controllers_heads(&self) -> bool {
+        self.recovery.head_sequences.is_some_and(|sequences| self.compare_heads(&sequences) == [Some(true); 2])
     }
 
     /// Returns whether a progressing gap may hide a command. An unread mark or log counts only if `is_epoch_new`, so that

@@ -258,6 +258,10 @@ fn apply_write(
             if record.state != entry.record.state {
                 entry.stages.push(Stage { state: record.state, time_unix_us });
             }
+            // The leader has removed a provisional position.
+            if record.get_origin().is_some_and(|origin| origin.position.is_none()) && entry.position.take().is_some() {
+                store_order(connection, entry)?;
+            }
             // A record from the aircraft's logs may be of another acceptance, and a resubmission is compared with this one.
             let CommandRecord { ttl_ms, acceptance, restores, .. } = entry.record.clone();
             entry.record =

@@ -99,3 +99,17 @@ fn command_of_the_gap_keeps_its_position() {
     writer.commit_writes(&create_lost_writes()).unwrap();
     assert!(format_history(&reader, 0).ends_with("new:1"), "the position has changed");
 }
+
+#[test]
+fn command_that_becomes_final_without_its_provisional_position_costs_no_other() {
+    let ((_directory, mut writer, reader), mut write) = (create_journal(), create_fetched_write("new", 1, 9000, 9));
+    writer.commit_writes(&[convert_to_submission(write.clone())]).unwrap();
+    if let Change::Record(record) = &mut write.change
+        && let gerrow_protocol::uplink::Acceptance::Origin(origin) = &mut record.acceptance
+    {
+        origin.position = None;
+    }
+    writer.commit_writes(&[write]).unwrap();
+    writer.commit_writes(&create_lost_writes()).unwrap();
+    assert_eq!(format_history(&reader, 0), "a:1 b:2 c:3 new:0");
+}
