@@ -256,6 +256,22 @@ fn p2_dead_actuator_costs_no_other_command_after_a_gateway_outage_of_2_s() {
     check_resumption_with_dead_actuator(&[CommandAction::CutFuelValve], TWO_SECONDS_FRAMES);
 }
 
+/// An expected failure (journal/bug-492-double-restart-ahead-of-another-command.md).
+#[test]
+#[should_panic(expected = "the release was given up")]
+fn p2_command_ahead_of_a_fuel_cut_executes_after_a_restart_of_the_gateway_and_its_actuator() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(150);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    aircraft.release_cargo("release");
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.run_frames(2);
+    [Process::CARGO, Process::GATEWAY].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cut", CommandState::Executed, 2 * TWO_SECONDS_FRAMES);
+    assert_eq!(aircraft.history.list_executed_ids(), ["release", "cut"], "the release was given up");
+}
+
 #[test]
 fn p3_overtaken_command_is_not_resumed_while_only_a_dead_actuator_s_device_remembers_that() {
     let mut aircraft = Aircraft::start_flying();
