@@ -653,3 +653,27 @@ fn p2_setpoint_in_flight_at_a_clean_restart_of_the_gateway_and_the_surface_is_re
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
     aircraft.wait_for_state("climb", CommandState::Refused, 300);
 }
+
+/// The controllers get no outcome, and no copy of the second refusal.
+#[test]
+#[should_panic(expected = "a final refusal was forgotten")]
+fn p2_final_refusal_stays_behind_a_gap() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| {
+        matches!(&packet.message, Message::Records(entries) if entries.iter().any(|entry| {
+            entry.get_final_outcome().is_some() || entry.to_record().get_spec().is_some_and(|spec| spec.id.as_str() == "second")
+        }))
+    });
+    for id in ["first", "second", "third"] {
+        let spec = CommandSpec { id: id.parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
+        aircraft.world.submit_command(Request { spec, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
+        aircraft.run_frames(10);
+    }
+    let is_refused =
+        |aircraft: &Aircraft| aircraft.history.find_record("first").unwrap().state == CommandState::Refused;
+    let was_refused = is_refused(&aircraft);
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.run_frames(600);
+    assert!(has_missing_record(&mut aircraft, Process::CARGO));
+    assert!(!was_refused || is_refused(&aircraft), "a final refusal was forgotten");
+}
