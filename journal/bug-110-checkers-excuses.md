@@ -53,7 +53,8 @@ In each case a correct flight leaves the same evidence, or the answer is the onl
 ## Open
 
 - **Votes that differ while two versions of a setpoint are live** (`count_hidden_inputs`). A vote's event lacks the version, so the promise check passes diverged states with equal outputs in that frame.
-  A fix needs that field, and so a new version of the record. It was not attempted.
+  A fix needs that field, and so a new version of the record. It was not attempted. The existing notes don't replace it: a diverged channel fetches the state where one with another version
+  recomputes it, but so does a healthy one that has missed the chosen record.
 - **A stall that the device process caused itself** is subtracted from a late safe output. The promise check's `P5.safe_output` subtracts nothing. CPU time in the event would not separate the two causes:
   a blocking call uses none, and a kernel without steal accounting charges a stolen core to the thread. Nor does the runner's probe, since another process can preempt the devices alone.
 
