@@ -19,5 +19,6 @@ Script: `other_fleets_operator_is_not_retired`, also with `--upgrade`.
 **Cost.** A host that loses `data/` between its last start on commit e265c804 and its upgrade has the same files in its own fleet, and retires its operators too ([bug 427](bug-427-first-start-retires-valid-operator.md)).
 
 **Open.** A configured `token_file` is trusted if the host has no record of its earlier fleet: its whole data directory was deleted, or it last ran commit e265c804 and starts on the output of `move-data`.
+So it is within a fleet, if a move gives a gateway only new hosts or writes a `tokens.json` for the host, and if the key is set only after the first start.
 The host then has the same files as one whose operator has copied or shared that file on purpose, as the manual tells them to after a move. A record beside the file would not help: two fleets that share it
 would remove each other's operators while they fly. Expected failure: `configured_token_file_of_another_fleet_is_retired_without_the_data_directory`.

@@ -21,7 +21,9 @@ Where a host has run a gateway and can't tell, the file counts as used: a 401 ca
 | Retire only the used operators of a file | An operator who was added for the old gateway while it was stopped would command the new one. |
 | Compare only operators, not revocations | The same, after all tokens were rotated on a stopped gateway. |
 
-**Cost.** A gateway syncs one more file when it first sees a token, and requests wait for that. A single gateway now polls its token file five times a second, as replicas do.
+**Cost.** A gateway writes one more file when it first sees a token, and syncs it in the background. A single gateway now polls its token file five times a second, as replicas do.
 The rule needs more code than the one it replaces, because directories of earlier releases have neither record.
+
+A model that tested this rule found bugs 479 to 484, three of them regressions.
 
 **Tests.** `crates/fleet/src/layout/token_tests.rs`, `tests/fleet/tokens.rs`, `token_is_recorded_as_used_before_it_is_accepted_or_stored`.

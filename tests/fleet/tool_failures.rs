@@ -105,3 +105,19 @@ fn moved_data_is_synced_before_it_appears_and_before_a_process_starts_on_it() {
     assert!(service.read_output().split_once("Started ").unwrap().0.contains(&format!("cannot sync {host}")));
     service.stop_process();
 }
+
+#[test]
+#[ignore = "needs strace"]
+fn start_that_cannot_record_its_gateways_leaves_no_record_of_another_fleet() {
+    let (root, host) = create_flown_fleet(7250);
+    let record_path = root.path().join(&host).join("tokens.json.gateways");
+    fs::write(&record_path, "indexes = [0]\nfleet_id = 'other'\nhas_local_fleet_id = false").unwrap();
+    let arguments = format_host_command("fleet.toml", &host);
+    let service = Service::start_command(
+        root.path(),
+        create_failing_command(root.path(), &arguments, "/^rename:error=ENOSPC", None),
+    );
+    service.wait_for_output("Started ");
+    assert!(!record_path.exists());
+    service.stop_process();
+}

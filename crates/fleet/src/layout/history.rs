@@ -289,6 +289,10 @@ impl LayoutHistory {
         self.entries[index].layout.to_fleet()
     }
 
+    pub(super) fn count_layouts(&self) -> usize {
+        self.entries.len()
+    }
+
     pub(super) fn is_current(&self, fleet: &Fleet) -> bool {
         self.entries.last().is_some_and(|last| last.layout == Layout::new(fleet))
     }

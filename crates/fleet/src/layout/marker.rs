@@ -48,8 +48,18 @@ pub(crate) enum TokenOrigin {
     /// The host's gateways in the layout with this ID.
     Layout(String),
     OtherFleet,
-    /// `gerrow move-data` had no token file for this host. Its own is valid if it is from one of these old gateways.
-    Unmoved(BTreeSet<usize>),
+    /// `gerrow move-data` had no token file for this host.
+    Unmoved(UnmovedTokens),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UnmovedTokens {
+    /// The old gateways from which the host's own file is valid.
+    pub predecessor_indexes: BTreeSet<usize>,
+    /// Whether the host has had no gateway in any earlier layout.
+    pub is_new_host: bool,
+    /// Whether each of its gateways keeps a host, which has the current operators.
+    pub has_remaining_replica: bool,
 }
 
 /// Version 1 lacks `is_restored`, and version 2 `token_origin`.

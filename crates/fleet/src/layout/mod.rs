@@ -20,7 +20,7 @@ use gerrow_runtime::files::ignore_absence;
 pub use self::generation::Generation;
 pub(crate) use self::generation::{GenerationV4, Status};
 pub use self::history::LayoutHistory;
-pub(crate) use self::marker::{Marker, TokenOrigin};
+pub(crate) use self::marker::{Marker, TokenOrigin, UnmovedTokens};
 pub use self::marker::{read_completed_generation, restore_completed_generation};
 pub use self::transfer::transfer_data;
 use crate::supervisor::{

@@ -224,7 +224,7 @@ fn move_takes_no_operator_from_a_replica_that_has_not_run_its_gateway() {
         if case.ends_with("restored") {
             deployment.restore_first_backup(1);
         }
-        deployment.move_data(if case == "other fleet" { "tokens.json*" } else { "tokens.json" });
+        deployment.move_data(if case.starts_with("other fleet") { "tokens.json*" } else { "tokens.json" });
         assert_eq!(deployment.list_operators(4), NO_OPERATORS, "{case}");
     }
 }
@@ -271,6 +271,49 @@ fn host_without_data_that_missed_a_move_retires_its_operators() {
     deployment.add_layout(&[&[1, 5, 6]]);
     deployment.start_host(1);
     assert_eq!(deployment.list_operators(1), NO_OPERATORS);
+}
+
+#[test]
+fn replica_that_joins_another_gateway_in_a_move_retires_its_configured_token_file() {
+    let mut deployment = create_flown_fleet(&[&[1, 2, 3], &[4, 5, 6]], Some("operators.json"));
+    deployment.add_layout(&[&[0, 2, 3], &[4, 5, 1]]);
+    deployment.move_data("tokens.json*");
+    deployment.start_host(1);
+    assert_eq!(deployment.list_operators(1), NO_OPERATORS);
+}
+
+#[test]
+fn default_token_file_is_retired_although_the_new_fleet_configures_another() {
+    let mut deployment = create_flown_fleet(&[&[1]], None);
+    deployment.replace_fleet(&[&[1]]);
+    for token_file_name in [Some("operators.json"), None] {
+        deployment.token_file_name = token_file_name;
+        deployment.start_host(1);
+    }
+    assert_eq!(deployment.list_operators(1), NO_OPERATORS);
+}
+
+#[test]
+fn token_files_that_are_copied_to_a_new_host_after_a_move_keep_their_operators() {
+    let mut deployment = create_flown_fleet(&[&[1]], None);
+    deployment.add_layout(&[&[2]]);
+    deployment.move_data("absent");
+    for path in list_files(&deployment.get_directory(1), "tokens.json*") {
+        fs::copy(&path, deployment.get_directory(2).join(path.file_name().unwrap())).unwrap();
+    }
+    deployment.start_host(2);
+    assert_eq!(deployment.list_operators(2), ["first"]);
+}
+
+#[test]
+fn move_takes_a_token_file_that_was_replaced_after_a_restore() {
+    let mut deployment = create_flown_fleet(&[&[1]], None);
+    deployment.replace_fleet(&[&[1]]);
+    deployment.restore_first_backup(1);
+    deployment.delete_files(1, "tokens.json*");
+    deployment.add_operator(1, "second");
+    deployment.move_data("tokens.json*");
+    assert_eq!(deployment.list_operators(1), ["second"]);
 }
 
 /// Returns the operators of a gateway whose host loses `data/` between a release without records and this one.

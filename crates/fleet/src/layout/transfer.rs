@@ -16,7 +16,9 @@ use gerrow_runtime::files::ignore_absence;
 use gerrow_runtime::{Storage, print_warning};
 
 use super::gateway_transfer::{build_journals, list_token_copies, list_token_successions};
-use super::{Generation, LayoutHistory, Marker, Store, TokenOrigin, add_path, format_list, get_retired_root};
+use super::{
+    Generation, LayoutHistory, Marker, Store, TokenOrigin, UnmovedTokens, add_path, format_list, get_retired_root,
+};
 use crate::identity::{read_fleet_id, write_fleet_id};
 use crate::supervisor::token_retirement::{list_host_gateways, read_token_origin, record_moved_tokens};
 use crate::supervisor::{get_data_root, get_id_path, list_aircraft_numbers, lock_directory};
@@ -151,12 +153,10 @@ pub fn transfer_data(
         if directory.join(TOKEN_FILE_NAME).try_exists()? {
             record_moved_tokens(&directory, indexes, fleet_id, &generation.get_current().layout_id)?;
         } else {
-            let predecessor_indexes = flown_fleet.map(|old| {
-                let is_predecessor =
-                    |&old_index: &usize| indexes.iter().any(|&index| successions.contains(&(old_index, index)));
-                list_source_gateways(old, &directory).into_iter().filter(is_predecessor).collect()
-            });
-            marker.token_origin = Some(TokenOrigin::Unmoved(predecessor_indexes.unwrap_or(indexes)));
+            marker.token_origin = Some(TokenOrigin::Unmoved(match flown_fleet {
+                Some(old) => describe_unmoved_tokens(&history, old, &fleet, &successions, host_index),
+                None => UnmovedTokens { predecessor_indexes: indexes, ..UnmovedTokens::default() },
+            }));
         }
         marker.write_file(&directory)?;
         write_fleet_id(&get_id_path(&directory), fleet_id)?;
@@ -173,6 +173,32 @@ pub fn transfer_data(
     rustix::fs::syncfs(File::open(output.path())?)?;
     fs::rename(output.keep(), output_directory)?;
     Ok(File::open(parent)?.sync_all()?)
+}
+
+/// Returns the origin that the token file of a host of `fleet` must have, if the move from `old_fleet` writes none.
+fn describe_unmoved_tokens(
+    history: &LayoutHistory,
+    old_fleet: &Fleet,
+    fleet: &Fleet,
+    successions: &BTreeSet<(usize, usize)>,
+    host_index: usize,
+) -> UnmovedTokens {
+    let list_gateways = |layout: &Fleet, host: usize| list_source_gateways(layout, Path::new(&fleet.hosts[host]));
+    let indexes = list_host_gateways(fleet, host_index);
+    let earlier_count = history.count_layouts() - 1;
+    // A host that has never run a gateway can only have a copy of another's file.
+    let is_new_host = (0..earlier_count).all(|index| list_gateways(&history.get_fleet(index), host_index).is_empty());
+    let old_indexes = list_gateways(old_fleet, host_index);
+    let predecessors = successions
+        .iter()
+        .filter(|(old_index, index)| indexes.contains(index) && (is_new_host || old_indexes.contains(old_index)));
+    let has_remaining_replica = indexes.iter().all(|&index| {
+        let hosts = fleet.gateways[index].host_indexes.iter();
+        hosts
+            .flat_map(|&host| list_gateways(old_fleet, host))
+            .any(|old_index| successions.contains(&(old_index, index)))
+    });
+    UnmovedTokens { predecessor_indexes: predecessors.map(|pair| pair.0).collect(), is_new_host, has_remaining_replica }
 }
 
 /// Returns the sources whose data is from before a move that others have installed, and that is not known to be complete.
@@ -221,15 +247,18 @@ fn has_left_gateway(
     let origin = marker.and_then(|marker| marker.token_origin.clone());
     // An earlier release's output has a token file, but leaves the host's record as it was.
     let is_moved = origin.is_none() && marker.is_some_and(|marker| marker.is_moved_in && marker.layout_id.is_none());
-    let recorded_index = match read_token_origin(directory, Some(fleet_id))?.filter(|_| !is_moved).or(origin) {
-        Some(TokenOrigin::Unused) => return Ok(false),
-        Some(TokenOrigin::OtherFleet) => return Ok(true),
-        Some(TokenOrigin::Layout(id)) => generation.find_layout_by_id(&id),
-        Some(TokenOrigin::Unmoved(indexes)) => indexes.is_empty().then_some(0),
-        None => None,
+    let marked_index = marker.and_then(|marker| generation.find_layout(marker));
+    let recorded_index = match (read_token_origin(directory, Some(fleet_id))?.filter(|_| !is_moved), origin) {
+        (Some(TokenOrigin::Unused), _) | (None, Some(TokenOrigin::Unused)) => return Ok(false),
+        (Some(TokenOrigin::OtherFleet), _) => return Ok(true),
+        (Some(TokenOrigin::Layout(id)), _) => generation.find_layout_by_id(&id),
+        // The file may have been replaced since the restore, so the marker's origin never counts against it.
+        (_, Some(TokenOrigin::Layout(id))) => generation.find_layout_by_id(&id).max(marked_index),
+        (_, Some(TokenOrigin::Unmoved(unmoved))) => unmoved.predecessor_indexes.is_empty().then_some(0),
+        _ => None,
     };
     let Some(old_index) = find_old_index(generation, sources) else { return Ok(false) };
-    let last_start_index = recorded_index.or_else(|| generation.find_layout(marker?)).unwrap_or(0);
+    let last_start_index = recorded_index.or(marked_index).unwrap_or(0);
     let list_gateways = |index| list_source_gateways(&history.get_fleet(index), directory);
     // A start without a gateway retires no operator.
     let first_index = (0..=last_start_index).rfind(|&index| !list_gateways(index).is_empty()).unwrap_or(0);

@@ -268,8 +268,8 @@ impl Inspection {
                 Some(id) == self.marker.layout_id.as_ref()
             })
         };
-        if let Some(Marker { token_origin: Some(TokenOrigin::Unmoved(indexes)), .. }) = &self.stored_marker {
-            retire_unmoved_operators(config, indexes)?;
+        if let Some(Marker { token_origin: Some(TokenOrigin::Unmoved(unmoved)), .. }) = &self.stored_marker {
+            retire_unmoved_operators(config, unmoved)?;
         }
         if !self.stored_marker.as_ref().is_some_and(is_arranged) {
             retire_foreign_operators(config, self.token_gateway_indexes.clone())?;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::log::log_warning;
 use super::{SupervisorConfig, list_gateway_indexes};
 use crate::keys::replace_file;
-use crate::layout::{Generation, Memory, Store, TokenOrigin, get_retired_root};
+use crate::layout::{Generation, Memory, Store, TokenOrigin, UnmovedTokens, get_retired_root};
 use crate::{Fleet, read_fleet_id};
 
 /// Records without a version lack `layout_id`, and their gateways wrote no [`UsedTokens`].
@@ -93,13 +93,16 @@ fn find_journal_indexes(SupervisorConfig { fleet, directory, .. }: &SupervisorCo
 
 /// Returns whether the last recorded flight or the token file's marker shows that the host has run a gateway of any fleet.
 fn has_gateway_history(directory: &Path) -> bool {
+    has_recorded_gateway(directory) || is_marked_as_replicated(&directory.join(TOKEN_FILE_NAME))
+}
+
+fn has_recorded_gateway(directory: &Path) -> bool {
     let has_served_aircraft = |manifest: Manifest| {
         (0..manifest.aircraft_count).any(|aircraft| {
             Memory::Journal.list_recorded_hosts(&manifest, aircraft).contains(&(manifest.host_index as usize))
         })
     };
     Manifest::read_file(directory).is_ok_and(has_served_aircraft)
-        || is_marked_as_replicated(&directory.join(TOKEN_FILE_NAME))
 }
 
 /// Returns whether the fleet ID is from the directory's `fleet.id`, which `gerrow up` generates again after a disk loss.
@@ -137,28 +140,47 @@ pub(super) fn retire_foreign_operators(
     let (own_indexes, record) = (list_host_gateways(&config.fleet, config.host_index), find_last_gateways(config));
     let has_left_fleet = record.as_ref().is_some_and(|record| is_from_other_fleet(config, record));
     let last_indexes = known_indexes.or(record.map(|record| record.indexes));
-    // The only gateway has this fleet's revocations itself, and its hosts may share this file.
-    let may_share_file = matches!(&config.fleet.gateways[..], [gateway] if gateway.token_file.is_some());
-    if has_left_fleet || !may_share_file && last_indexes.is_some_and(|indexes| indexes.is_disjoint(&own_indexes)) {
-        own_indexes.into_iter().try_for_each(|index| retire_operators(config, &get_token_path(config, index)))?;
+    if has_left_fleet || last_indexes.is_some_and(|indexes| indexes.is_disjoint(&own_indexes)) {
+        retire_token_files(config, has_left_fleet || has_several_gateways(config))?;
     }
     Ok(())
 }
 
-/// As [`retire_foreign_operators`], for a token file that `gerrow move-data` has not replaced. It is valid if it is from one
-/// of the old layout's gateways `predecessor_indexes`.
-pub(super) fn retire_unmoved_operators(config: &SupervisorConfig, predecessor_indexes: &BTreeSet<usize>) -> Result<()> {
+/// An only gateway has this fleet's revocations itself, and its hosts may share a configured `token_file`.
+fn has_several_gateways(config: &SupervisorConfig) -> bool {
+    config.fleet.gateways.len() > 1
+}
+
+/// The default file is retired also if no gateway uses it, since the new record will cover it.
+fn retire_token_files(config: &SupervisorConfig, includes_configured_files: bool) -> Result<()> {
+    let default_path = config.directory.join(TOKEN_FILE_NAME);
+    for index in list_host_gateways(&config.fleet, config.host_index) {
+        let path = get_token_path(config, index);
+        if includes_configured_files || config.fleet.gateways[index].token_file.is_none() {
+            retire_operators(config, &path)?;
+        }
+        if fs::canonicalize(&path).ok() != fs::canonicalize(&default_path).ok() {
+            retire_operators(config, &default_path)
+                .unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")));
+        }
+    }
+    Ok(())
+}
+
+/// As [`retire_foreign_operators`], for a token file that `gerrow move-data` has not replaced.
+pub(super) fn retire_unmoved_operators(config: &SupervisorConfig, unmoved: &UnmovedTokens) -> Result<()> {
     let record = read_record(&config.directory);
     let has_left_fleet = record.as_ref().is_some_and(|record| is_from_other_fleet(config, record));
     let has_left_gateway = match record {
-        Some(record) => record.indexes.is_disjoint(predecessor_indexes),
-        None => predecessor_indexes.is_empty() && has_gateway_history(&config.directory),
+        Some(record) => record.indexes.is_disjoint(&unmoved.predecessor_indexes),
+        None if unmoved.is_new_host => has_recorded_gateway(&config.directory),
+        None => unmoved.predecessor_indexes.is_empty() && has_gateway_history(&config.directory),
     };
-    // The operator copies a configured `token_file` to the gateway's new hosts.
-    let is_foreign =
-        |&index: &usize| has_left_fleet || has_left_gateway && config.fleet.gateways[index].token_file.is_none();
-    let mut indexes = list_host_gateways(&config.fleet, config.host_index).into_iter().filter(is_foreign);
-    indexes.try_for_each(|index| retire_operators(config, &get_token_path(config, index)))
+    if has_left_fleet || has_left_gateway {
+        // Without a remaining replica, a configured file may be the operator's only copy of the gateway's current one.
+        retire_token_files(config, has_left_fleet || unmoved.has_remaining_replica && has_several_gateways(config))?;
+    }
+    Ok(())
 }
 
 /// Returns whether no gateway of this host has used `tokens`, the contents of `path`.
@@ -167,6 +189,7 @@ fn is_unused_file(directory: &Path, path: &Path, tokens: &TokenFile) -> bool {
     let is_recorded = read_record(directory).is_some_and(|record| record.version.is_some());
     let usage_path = if is_recorded { get_usage_path(directory) } else { UsedTokens::get_path(path) };
     UsedTokens::read_file(&usage_path).is_some_and(|used| used.is_disjoint(tokens))
+        && UsedTokens::read_file(&get_usage_path(directory)).is_none_or(|used| used.is_disjoint(tokens))
 }
 
 fn retire_operators(config: &SupervisorConfig, path: &Path) -> Result<()> {
@@ -209,7 +232,13 @@ pub(super) fn record_gateways(config @ SupervisorConfig { directory, keys, .. }:
         }
     };
     if read_record(directory).as_ref() != Some(&record) {
-        write_record(directory, &record)?;
+        write_record(directory, &record).or_else(|error| {
+            // On a full disk, the earlier owner must not get this gateway's tokens. Without a record, `data/` stands in.
+            if record.indexes.is_empty() || fs::remove_file(get_record_path(directory)).is_err() {
+                return Err(error);
+            }
+            write_record(directory, &record)
+        })?;
     }
     if record.indexes.is_empty() {
         return Ok(());
@@ -249,7 +278,9 @@ pub(super) fn find_recorded_layout(directory: &Path, generation: &Generation) ->
 
 /// Returns what the record in `directory` tells the fleet `fleet_id` about the token file, if anything.
 pub(crate) fn read_token_origin(directory: &Path, fleet_id: Option<FleetId>) -> Result<Option<TokenOrigin>> {
-    let Some(record) = try_read_record(directory)? else { return Ok(None) };
+    let Some(record) = try_read_record(directory)? else {
+        return Ok(has_unused_file(directory).then_some(TokenOrigin::Unused));
+    };
     Ok(if has_unused_file(directory) {
         Some(TokenOrigin::Unused)
     } else if has_other_fleet_id(&record, fleet_id) {
@@ -266,10 +297,10 @@ fn has_unused_file(directory: &Path) -> bool {
 
 /// As [`read_token_origin`], for a host's whole directory, which also shows if it has never run a gateway.
 pub(crate) fn find_token_origin(directory: &Path, fleet_id: Option<FleetId>) -> Result<Option<TokenOrigin>> {
-    if try_read_record(directory)?.is_some() {
-        return read_token_origin(directory, fleet_id);
+    if try_read_record(directory)?.is_none() && !has_gateway_history(directory) {
+        return Ok(Some(TokenOrigin::Unused));
     }
-    Ok((!has_gateway_history(directory) || has_unused_file(directory)).then_some(TokenOrigin::Unused))
+    read_token_origin(directory, fleet_id)
 }
 
 /// Keeps the operators of a host whose data passes from the fleet `old_id` to `new_id`.

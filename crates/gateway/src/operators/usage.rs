@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use gerrow_runtime::files::ignore_absence;
 use gerrow_runtime::print_warning;
@@ -44,18 +45,22 @@ impl UsedTokens {
 
     /// Adds the hashes of `tokens` to the file `path`, which starts empty if it is absent or invalid.
     pub fn create_or_extend_file(path: &Path, tokens: &TokenFile) -> io::Result<()> {
-        Self::write_hashes(path, tokens, true)
+        Self::write_hashes(path, tokens, true)?.map_or(Ok(()), |file| file.sync_all())
     }
 
-    /// Adds the hashes of `tokens` to the file `path`, unless it is absent or invalid.
+    /// Adds the hashes of `tokens` to the file `path`, unless it is absent or invalid. Requests wait for this call, so
+    /// another thread syncs the file.
     pub(super) fn extend_file(path: &Path, tokens: &TokenFile) {
-        if let Err(error) = ignore_absence(Self::write_hashes(path, tokens, false)) {
+        let start_sync =
+            |file: File| thread::Builder::new().spawn(move || file.sync_all().or_else(|_| file.set_len(0)));
+        let written = ignore_absence(Self::write_hashes(path, tokens, false));
+        if let Err(error) = written.and_then(|file| file.flatten().map(start_sync).transpose()) {
             print_warning!("gateway: cannot write {}: {error}", path.display());
         }
     }
 
-    /// Deletes the file after a failure, since it may lack a hash.
-    fn write_hashes(path: &Path, tokens: &TokenFile, may_create: bool) -> io::Result<()> {
+    /// Returns the file if it has changed. Deletes it after a failure, since it may lack a hash.
+    fn write_hashes(path: &Path, tokens: &TokenFile, may_create: bool) -> io::Result<Option<File>> {
         let write_file = || {
             let mut file = File::options().read(true).write(true).create(may_create).mode(0o600).open(path)?;
             let mut bytes = Vec::new();
@@ -65,11 +70,11 @@ impl UsedTokens {
             match Self::parse_bytes(&bytes) {
                 Some(stored) if !stored.hashes.is_superset(&hashes) => hashes.extend(stored.hashes),
                 None if may_create => {}
-                _ => return Ok(()),
+                _ => return Ok(None),
             }
             file.set_len(0)?;
             file.write_all_at(&serde_json::to_vec(&Self { version: VERSION, hashes })?, 0)?;
-            file.sync_all()
+            file.unlock().map(|()| Some(file))
         };
         write_file().inspect_err(|_| _ = fs::remove_file(path))
     }
