@@ -11,6 +11,8 @@ The leader already has each replica's boot, and now stores it with the event. A 
 
 **Tests.** `lanes_report_the_surface_s_restart_and_not_their_own_as_one`, `each_restart_of_the_surface_has_one_event` and `replica_s_restart_has_one_event_and_its_download_of_the_journal_has_none`.
 
+**A changed test.** `test_past_restart_and_safe_state_are_found_after_a_gateway_restart` now expects the gateway's event, and waits until its filter has removed that row.
+
 **Cost.** Part of wire version 6, and one journal write for each start of a replica.
 
 **Limits.** Nothing witnesses a boot that ends before it has answered a lane, or before there is a leader. A start on an empty journal, or of a surface without memory together with all lanes, looks like the first.

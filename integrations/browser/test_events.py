@@ -28,7 +28,9 @@ def test_past_restart_and_safe_state_are_found_after_a_gateway_restart(fleet, pa
 
     expect(page.locator("#alerts.unacknowledged")).to_contain_text("now ended: safe state")
     page.get_by_role("link", name="Events").click()
+    expect(page.locator("tr[data-kind=restarted]", has_text="the gateway started again")).to_have_count(1)
     page.get_by_role("textbox", name="Aircraft").fill("1")
+    expect(page.locator("tr[data-kind=restarted]", has_text="the gateway")).to_have_count(0)
     expect(page.locator("tr[data-kind=restarted]")).to_contain_text("sensor:2 started again")
     page.screenshot(path=tmp_path / "events.png")
     page.get_by_role("combobox", name="Event").select_option("safe_state_entered")
