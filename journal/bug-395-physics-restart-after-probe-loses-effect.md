@@ -23,3 +23,4 @@ an airframe that was cut off from its replicas may have stepped a new model befo
 
 **Cost.** An effect is taken back for lack of a quorum, the airframe's host then loses its memory, and external physics keeps running. That command is now `unknown` if the physics omits `applied_effects`, or if the host ran for 63 more steps.
 So is one whose failure reached no replica. Physics on that host's loopback restarts with it, which already gave `unknown`.
+In 3,000 seeds of `p2_fault_of_one_machine…`, whose physics omits the key and outlives the host, 13 now end with an `unknown` command (the first is seed 71; the default run has 60). None did before the fix, and none does with the key. That cost is listed as [bug 491](bug-491-lost-effect-request-stays-unknown.md).
