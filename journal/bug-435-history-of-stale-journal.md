@@ -8,7 +8,7 @@ a stale or empty disk, pages also omitted commands that had not been fetched (`s
 **Cause.** `get_command` asks the leader about a row without an outcome, and so waits for the fetch. The history and the stream only read the journal.
 
 **Fix.** A search and a resumed stream now ask the leader first. They wait while a gap of their aircraft progresses, and until the fetched rows are committed. No reader shows an open row as open before this epoch has accepted or
-resumed it: a search and a replay show `unknown`, as a lookup does, and a live stream omits that change. A waiting stream still has the `aircraft` events. The console polls an aircraft's history apart from its status.
+resumed it: a search and a replay show `unknown`, as a lookup does, and a live stream omits that change. A waiting stream still has the `aircraft` events. The console [does not wait](bug-504-held-history-blocks-console.md).
 
 A final state needs a record in a controller's log. So a journal without open commands that has both controllers' heads is complete, and their heartbeats show that in one round trip. An ordinary restart therefore does not wait 1.8 s for the marks.
 

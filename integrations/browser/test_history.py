@@ -58,6 +58,21 @@ def test_cancellation_without_an_operator_is_not_attributed_to_the_gateway(fleet
     expect(page.locator("tbody tr")).to_contain_text("Cancelled before it executed")
 
 
+def test_history_of_a_recovering_gateway_is_shown_at_once_with_a_notice(fleet, page):
+    fleet.send_request("aircraft/0/commands?wait_ms=20000", {"id": "drop", "action": "release-cargo"})
+    history = fleet.send_request("commands") | {"is_recovering": True}
+
+    def answer_without_wait(route):
+        route.fulfill(json=history) if route.request.headers.get("prefer") == "wait=0" else route.abort()
+
+    page.route("**/v1/commands?*", answer_without_wait)
+    page.goto(f"{fleet.url}/#/aircraft/0")
+    expect(page.locator("main")).to_contain_text("commands may be missing")
+    page.locator("button[name=hazard][value=release-cargo]").click()
+    for text in ("already executed", "an earlier execution may be missing"):
+        expect(page.locator("#confirm-dialog")).to_contain_text(text)
+
+
 def test_filters_ignore_spaces_and_letter_case_and_survive_a_reload(fleet, page):
     for command_id, aircraft in (("Turn-a", 0), ("Turn-b", 1), ("other", 1)):
         send_heading(fleet, command_id, aircraft)

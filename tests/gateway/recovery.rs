@@ -82,8 +82,9 @@ fn open_command_of_an_unreachable_aircraft_is_unknown_after_a_restart() {
 fn command_that_was_open_at_a_restart_is_in_flight() {
     let fleet = Fleet::start_processes(1);
     let _pause = restart_with_open_command(&fleet);
-    let has_gauge = || fleet.send_request("GET /metrics", "", "").1.contains("\ngerrow_commands_in_flight 1\n");
-    wait_until("commands_in_flight 1", || has_gauge().then_some(()));
+    // Its reply shows that the driver has started.
+    assert_eq!(list_states(&fleet, "").len(), 1);
+    assert!(fleet.send_request("GET /metrics", "", "").1.contains("\ngerrow_commands_in_flight 1\n"));
 }
 
 #[test]

@@ -120,17 +120,12 @@ export function createAircraftView(session, number) {
       showContent(notFoundPanel);
       return;
     }
-    await events.loadPage({ aircraft: number, limit: RECENT_ROW_COUNT });
-  }
-
-  async function refreshHistory() {
-    await history.loadPage({ aircraft: number, limit: RECENT_ROW_COUNT });
+    await Promise.all([history, events].map((table) => table.loadPage({ aircraft: number, limit: RECENT_ROW_COUNT })));
   }
 
   return {
     element,
     poll: { periodMs: POLL_PERIOD_MS, sendRequests: refreshView },
-    historyPoll: { periodMs: POLL_PERIOD_MS, sendRequests: refreshHistory },
     renderSession: commandPanel.renderOutcomes,
     renderAges: () => content.parentNode && performance.now() - detailTimeMs > 2 * POLL_PERIOD_MS && renderAircraft(),
   };

@@ -50,15 +50,16 @@ export async function isProcessDown(aircraft, name) {
   return heardNames.some((heard) => heard.startsWith("controller:")) && !heardNames.includes(name);
 }
 
-/** @param {string} path @param {Query} query */
-function sendQuery(path, query) {
+/** @param {string} path @param {Query} query @param {Record<string, string>} [headers] */
+function sendQuery(path, query, headers) {
   const entries = Object.entries(query).map(([name, value]) => [name, String(value)]);
-  return sendRequest("GET", `${path}?${new URLSearchParams(entries)}`);
+  return sendRequest("GET", `${path}?${new URLSearchParams(entries)}`, undefined, headers);
 }
 
-/** @param {Query} query @returns {Promise<{commands: Command[], next: number | null}>} */
+/** A request that waited for a starting gateway would occupy a connection, and hide the commands that it already has.
+ * @param {Query} query @returns {Promise<{commands: Command[], next: number | null, is_recovering?: boolean}>} */
 export function searchHistory(query) {
-  return sendQuery("commands", query);
+  return sendQuery("commands", query, { Prefer: "wait=0" });
 }
 
 /** @param {Query} query @returns {Promise<{events: AircraftEvent[], next: number | null}>} */

@@ -81,12 +81,13 @@ async function sendToReplica(url, method, path, headers, body) {
 /**
  * Returns the first reply of any replica. Every request of the API can be repeated safely.
  * @param {string} method @param {string} path relative to `/v1/`
- * @param {() => object} [createBody] called for each attempt @returns {Promise<any>}
+ * @param {() => object} [createBody] called for each attempt
+ * @param {Record<string, string>} [extraHeaders] @returns {Promise<any>}
  */
-export async function sendRequest(method, path, createBody) {
+export async function sendRequest(method, path, createBody, extraHeaders) {
   const [attempts, headers] = [/** @type {ReturnType<typeof sendToReplica>[]} */ ([]), createHeaders()];
   for (const url of new Set([currentUrl, ...replicaUrls])) {
-    const attempt = sendToReplica(url, method, path, headers, createBody?.());
+    const attempt = sendToReplica(url, method, path, { ...headers, ...extraHeaders }, createBody?.());
     attempts.push(attempt);
     if (await Promise.race([Promise.any(attempts), attempt, waitForDelay(FAILOVER_DELAY_MS)]).catch(() => null)) break;
   }

@@ -9,6 +9,7 @@ import { pollUntilAborted } from "./polling.js";
 
 const EXAMINED_COMMAND_COUNT = 50;
 const HISTORY_PERIOD_MS = 500;
+const RECOVERY_NOTICE = "The gateway is catching up from the aircraft; an earlier execution may be missing.";
 
 /** @typedef {import("./api.js").Outcome & {id: string}} EarlierCommand */
 
@@ -52,12 +53,17 @@ export async function confirmHazard(store, aircraft, action, id) {
   const controller = new AbortController();
 
   async function refreshNotice() {
-    const { commands, failure } = await searchHistory({ aircraft, action, limit: EXAMINED_COMMAND_COUNT }).then(
-      (page) => ({ commands: page.commands, failure: "" }),
-      (error) => ({ commands: [], failure: `The history could not be checked: ${getMessage(error)}.` }),
+    const query = { aircraft, action, limit: EXAMINED_COMMAND_COUNT };
+    const { commands, failure, isRecovering } = await searchHistory(query).then(
+      (page) => ({ commands: page.commands, failure: "", isRecovering: page.is_recovering }),
+      (error) => ({
+        commands: [],
+        failure: `The history could not be checked: ${getMessage(error)}.`,
+        isRecovering: false,
+      }),
     );
     if (controller.signal.aborted) return;
-    failureNotice.textContent = failure;
+    failureNotice.textContent = isRecovering ? RECOVERY_NOTICE : failure;
     if (failure) return;
     const absentOwnCommands = ownCommands.filter((own) => commands.every((command) => command.id !== own.id));
     notice.textContent = describeEarlierCommands([...commands, ...absentOwnCommands].filter(isOther));

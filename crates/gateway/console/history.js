@@ -96,11 +96,12 @@ export function createHistoryTable({ operator, store }) {
 
   /** Returns the `before` of the next page, or null at the end. @param {Record<string, string | number>} query */
   async function loadPage(query) {
-    const { commands, next } = await searchHistory(query);
+    const { commands, next, is_recovering } = await searchHistory(query);
     table.showItems(commands, JSON.stringify(query) !== shownQuery);
     shownQuery = JSON.stringify(query);
     const noMatchText = next === null ? "No commands." : "No match yet; search older commands.";
     emptyText.textContent = commands.length ? "" : noMatchText;
+    if (is_recovering) emptyText.textContent = "The gateway is catching up from the aircraft; commands may be missing.";
     // A row that stays under the pointer after it has left the page must still get its outcome.
     for (const command of table.getShownItems()) {
       if (isFinal(command.state) || commands.includes(command)) continue;

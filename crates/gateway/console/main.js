@@ -28,9 +28,9 @@ import { createPastFlightView } from "./telemetry.js";
  *   fleet: import("./api.js").Aircraft[] | null, fleetRequestTimeMs: number}} Session
  *   The state that outlives a view. The time is on the clock of `performance.now()`.
  * @typedef {{element: Element, poll?: import("./polling.js").Poll, renderSession?: () => void,
- *   renderAges?: () => unknown, historyPoll?: import("./polling.js").Poll}} View
+ *   renderAges?: () => unknown}} View
  *   `renderSession` is called after the session's fleet or submissions have changed, and `renderAges` on a timer,
- *   since data also ages while no reply arrives. `historyPoll` is separate, since a starting gateway holds its request.
+ *   since data also ages while no reply arrives.
  */
 
 const POLL_PERIOD_MS = 1000;
@@ -95,8 +95,8 @@ function showView() {
 function restartViewPoll() {
   viewController.abort();
   viewController = new AbortController();
-  if (document.hidden || sessionController.signal.aborted) return;
-  for (const poll of [view.poll, view.historyPoll]) if (poll) pollUntilAborted(poll, viewController.signal);
+  if (view.poll && !document.hidden && !sessionController.signal.aborted)
+    pollUntilAborted(view.poll, viewController.signal);
 }
 
 /** A browser opens six connections to a host, and six event streams would block every command. So only the window that

@@ -256,6 +256,9 @@ pub struct HistoryPage {
     pub commands: Vec<Command>,
     /// The `before` of the next page, or null at the end. A page can be short or empty before the end.
     pub next: Option<u64>,
+    /// Present only with `Prefer: wait=0`, while the journal may lack commands that the aircraft will supply.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_recovering: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -107,12 +107,12 @@ pub enum Operation {
 }
 
 /// How far a journal that may be stale has caught up from the aircraft.
-#[derive(Serialize, Deserialize)]
-pub enum Recovery {
-    /// The journal may soon get commands or outcomes of `aircraft` that clients have already seen.
-    Pending { aircraft: u32 },
-    /// It is complete or has stalled. The rows of `unconfirmed_ids` are open, and their commands may have an outcome.
-    Ended { unconfirmed_ids: CommandKeys },
+#[derive(Default, Serialize, Deserialize)]
+pub struct Recovery {
+    /// An aircraft of which the journal may soon get commands or outcomes that clients have already seen.
+    pub pending_aircraft: Option<u32>,
+    /// The rows that are open, although their commands may have an outcome.
+    pub unconfirmed_ids: CommandKeys,
 }
 
 impl Operation {

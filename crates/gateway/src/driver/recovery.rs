@@ -111,17 +111,14 @@ impl<N: UplinkNode> Driver<'_, N> {
         let slots = self.gateway.get_aircraft_range().zip(&self.slots);
         let slots = slots.filter(|&(number, _)| aircraft.is_none_or(|aircraft| aircraft == number));
         // A journal that can't be written can't catch up either.
-        for (number, slot) in slots.clone().filter(|_| self.write_failure.is_none()) {
-            if slot.may_fetch_commands(epoch_age < RECOVERY_TIMEOUT)
+        let pending = slots.clone().filter(|_| self.write_failure.is_none()).find(|&(number, slot)| {
+            slot.may_fetch_commands(epoch_age < RECOVERY_TIMEOUT)
                 || epoch_age < HOLD_TIMEOUT && !slot.recovery.unconfirmed_ids.is_empty()
                 || self.effects.committer.has_fetched_commands(number)
-            {
-                return Recovery::Pending { aircraft: number };
-            }
-        }
+        });
         let ids =
             slots.flat_map(|(number, slot)| slot.recovery.unconfirmed_ids.iter().map(move |id| (number, id.clone())));
-        Recovery::Ended { unconfirmed_ids: ids.collect() }
+        Recovery { pending_aircraft: pending.map(|(number, _)| number), unconfirmed_ids: ids.collect() }
     }
 
     /// Takes in a committed row, and returns whether it has an outcome or is known to be open.

@@ -322,12 +322,20 @@ impl Gateway {
         command
     }
 
-    /// Answers a client's search; see [`Self::run_verified_search`].
-    pub(crate) async fn search_verified_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
+    /// Answers a client's search; see [`Self::run_verified_search`]. With `skips_wait`, the page may be incomplete.
+    pub(crate) async fn search_verified_history(
+        &self,
+        query: HistoryQuery,
+        skips_wait: bool,
+    ) -> Result<HistoryPage, ApiError> {
         let limit = validate_limit(query.limit.unwrap_or(DEFAULT_HISTORY_ROWS))?;
-        let unconfirmed_ids = self.wait_for_recovery(query.aircraft).await?;
-        let search = move |view: &JournalView| view.search_masked_history(&query, limit, &unconfirmed_ids);
-        self.run_verified_search(&self.0.search_permits, search).await
+        let recovery = match skips_wait {
+            true => self.get_recovery(query.aircraft).await?,
+            false => self.wait_for_recovery(query.aircraft).await?,
+        };
+        let search = move |view: &JournalView| view.search_masked_history(&query, limit, &recovery.unconfirmed_ids);
+        let page = self.run_verified_search(&self.0.search_permits, search).await?;
+        Ok(HistoryPage { is_recovering: recovery.pending_aircraft.is_some(), ..page })
     }
 
     /// Relies on the indexes, so its time does not grow with the journal.

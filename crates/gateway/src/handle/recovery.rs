@@ -7,7 +7,6 @@ use tokio::time::{Instant, sleep};
 use super::Gateway;
 use crate::api::ApiError;
 use crate::inbox::{Operation, RECOVERY_TIMEOUT, Recovery, Reply};
-use crate::journal::CommandKeys;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -24,14 +23,15 @@ impl Gateway {
         }
     }
 
-    /// Returns the `unconfirmed_ids` of [`Recovery::Ended`], or fails after [`RECOVERY_TIMEOUT`].
-    pub(super) async fn wait_for_recovery(&self, aircraft: Option<u32>) -> Result<CommandKeys, ApiError> {
+    /// Returns the first answer without a `pending_aircraft`, or fails after [`RECOVERY_TIMEOUT`].
+    pub(super) async fn wait_for_recovery(&self, aircraft: Option<u32>) -> Result<Recovery, ApiError> {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
-            match self.get_recovery(aircraft).await? {
-                Recovery::Ended { unconfirmed_ids } => return Ok(unconfirmed_ids),
-                Recovery::Pending { .. } if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-                Recovery::Pending { aircraft } => {
+            let recovery = self.get_recovery(aircraft).await?;
+            match recovery.pending_aircraft {
+                None => return Ok(recovery),
+                Some(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                Some(aircraft) => {
                     return Err(ApiError::Unavailable(format!(
                         "the gateway is still fetching the commands of aircraft {aircraft}; retry later"
                     )));

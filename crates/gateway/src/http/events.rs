@@ -20,7 +20,6 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
 use super::access::authenticate_headers;
 use crate::Gateway;
 use crate::api::{ApiError, Command, Update};
-use crate::inbox::Recovery;
 use crate::operators::Authenticator;
 
 /// How often the stream sends a comment.
@@ -143,7 +142,7 @@ impl Subscription {
 
     async fn read_changes(&mut self) -> Result<(), ApiError> {
         let recovery = self.gateway.get_recovery(None).await?;
-        if self.is_resuming && matches!(recovery, Recovery::Pending { .. }) {
+        if self.is_resuming && recovery.pending_aircraft.is_some() {
             self.is_behind = false;
             if self.recovery_poll_time.replace(Instant::now() + RECOVERY_POLL_INTERVAL).is_none() {
                 self.updates = self.gateway.subscribe_updates();
@@ -160,13 +159,16 @@ impl Subscription {
         }
         let updates = self.gateway.list_updates(self.last_event_id).await?;
         for update in &updates {
-            match (update, &recovery) {
-                (Update::Command(command), Recovery::Ended { unconfirmed_ids }) => {
-                    self.queue_command(&Command::clone(command).mask_state(unconfirmed_ids));
-                }
-                // The row may be stale, and its outcome follows as another change.
-                (Update::Command(command), _) if !command.has_outcome() => self.last_event_id = command.event_id,
-                _ => self.queue_update(update),
+            let Update::Command(command) = update else {
+                self.queue_update(update);
+                continue;
+            };
+            let masked = Command::clone(command).mask_state(&recovery.unconfirmed_ids);
+            // A client would stop waiting at `unknown`, and the row soon changes again.
+            if recovery.pending_aircraft.is_some() && masked.state != command.state {
+                self.last_event_id = command.event_id;
+            } else {
+                self.queue_command(&masked);
             }
         }
         if updates.len() < crate::handle::MAX_PAGE_ROWS as usize {

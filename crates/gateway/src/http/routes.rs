@@ -107,8 +107,7 @@ async fn submit_command(
     let request = read_request(&body)?;
     let timeout = query?.get_timeout()?;
     check_reserved_id(&gateway, &request.id).await?;
-    let skips_wait = headers.get("prefer").is_some_and(|preference| preference == "wait=0");
-    let slot_policy = if skips_wait { SlotPolicy::Reject } else { SlotPolicy::Wait };
+    let slot_policy = if prefers_no_wait(&headers) { SlotPolicy::Reject } else { SlotPolicy::Wait };
     let result =
         gateway.submit_and_wait(aircraft?.0, &request, &operator, deferred_check.is_some(), slot_policy, timeout).await;
     result.map(Json).map_err(|error| match error {
@@ -256,11 +255,20 @@ async fn waive_gap(
     gateway.waive_gap(aircraft, actuator, operator).await.map(|()| StatusCode::NO_CONTENT)
 }
 
+fn prefers_no_wait(headers: &HeaderMap) -> bool {
+    headers.get("prefer").is_some_and(|preference| preference == "wait=0")
+}
+
 /// Search the command history
-#[utoipa::path(get, path = "/v1/commands", params(HistoryQuery),
+#[utoipa::path(get, path = "/v1/commands", params(HistoryQuery,
+        ("Prefer" = Option<String>, Header, description = "With `wait=0`, a starting gateway does not wait for its fetch")),
     responses((status = 200, description = "One page", body = HistoryPage)))]
-async fn search_history(State(gateway): State<Gateway>, query: QueryResult<HistoryQuery>) -> Reply<HistoryPage> {
-    gateway.search_verified_history(query?.0).await.map(Json)
+async fn search_history(
+    State(gateway): State<Gateway>,
+    headers: HeaderMap,
+    query: QueryResult<HistoryQuery>,
+) -> Reply<HistoryPage> {
+    gateway.search_verified_history(query?.0, prefers_no_wait(&headers)).await.map(Json)
 }
 
 /// List the aircraft and the gateway's replicas

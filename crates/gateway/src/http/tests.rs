@@ -51,9 +51,7 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
         for input in inbox.queue {
             if let crate::inbox::Input::Request { request, .. } = input {
                 let _ = request.reply.send(match request.operation {
-                    Operation::GetRecovery { .. } => {
-                        Ok(Reply::Recovery(Recovery::Ended { unconfirmed_ids: [].into() }))
-                    }
+                    Operation::GetRecovery { .. } => Ok(Reply::Recovery(Recovery::default())),
                     _ => Err(crate::api::ApiError::NotFound(String::new())),
                 });
             }

@@ -118,7 +118,7 @@ impl JournalView<'_> {
             self.connection.prepare_cached("SELECT 1 FROM commands WHERE order_key < ?")?.exists([lowest])?;
         values[0] = if has_next { lowest } else { i64::MIN }.into();
         self.verify_indexes("commands", &indexes, &filter, &values)?;
-        Ok(HistoryPage { commands, next: has_next.then_some(lowest as u64) })
+        Ok(HistoryPage { commands, next: has_next.then_some(lowest as u64), is_recovering: false })
     }
 
     /// Returns the lowest key that the budget reaches on the condition's index: 0 if it covers every match, and
