@@ -6,6 +6,6 @@
 
 **Fix.** It still writes the file first, and another thread syncs it.
 
-**Test.** Script: `token_add_on_slow_disk_blocks_gateway`.
+**Test.** `gateway_accepts_a_new_token_while_the_sync_of_the_used_tokens_is_stalled`. Script: `token_add_on_slow_disk_blocks_gateway`.
 
 **Cost.** A power cut during that sync can lose the new hashes. That matters only if they were the file's first, and the machine's next start is in another gateway.

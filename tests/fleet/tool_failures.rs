@@ -121,3 +121,22 @@ fn start_that_cannot_record_its_gateways_leaves_no_record_of_another_fleet() {
     assert!(!record_path.exists());
     service.stop_process();
 }
+
+#[test]
+#[ignore = "needs strace, and root to attach it"]
+fn gateway_accepts_a_new_token_while_the_sync_of_the_used_tokens_is_stalled() {
+    let (root, host) = create_flown_fleet(7200);
+    let service = Service::start_process(root.path(), &format_host_command("fleet.toml", &host));
+    service.wait_until_healthy(None);
+    let is_gateway =
+        |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"gateway\0"));
+    let pid = service.list_children().into_iter().find(is_gateway).unwrap();
+    let mut command = Command::new("strace");
+    command.args(["-f", "-o", "/dev/null", "-e", "inject=fsync:delay_enter=60s", "-p", &pid.to_string(), "-P"]);
+    command.arg(root.path().join(&host).join("tokens.json.used").canonicalize().unwrap());
+    let tracer = Service::start_command(root.path(), command);
+    tracer.wait_for_output("attached");
+    // It prints a warning unless the gateway has read the file within 5 s.
+    let output = run_gerrow(root.path(), &format!("token add day --rights view --token-file {host}/tokens.json"), 0);
+    assert!(!output.contains("warning"), "{output}");
+}
