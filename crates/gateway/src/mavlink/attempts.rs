@@ -14,6 +14,7 @@ use gerrow_record::{CommandAction, CommandId};
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 
+use super::socket::read_common_time;
 use crate::Gateway;
 use crate::api::{ApiError, Command};
 use crate::inbox::Target;
@@ -32,6 +33,9 @@ struct Contents {
     /// When the request that armed each attempt arrived.
     #[serde(default)]
     rearm_times: [Option<SystemTime>; 3],
+    /// When the latest fuel cut arrived that submitted no command, since it repeated an attempt.
+    #[serde(default)]
+    repeated_cut_time: Option<SystemTime>,
 }
 
 const INITIAL_CONTENTS: Contents = Contents {
@@ -40,6 +44,7 @@ const INITIAL_CONTENTS: Contents = Contents {
     signature_timestamp: 0,
     sender_timestamps: BTreeMap::new(),
     rearm_times: [None; 3],
+    repeated_cut_time: None,
 };
 
 /// The armed attempt of one action.
@@ -51,6 +56,7 @@ pub struct Attempt {
     /// The number that a re-arm must name.
     pub next_number: u32,
     pub rearm_time: Option<SystemTime>,
+    pub repeated_cut_time: Option<SystemTime>,
 }
 
 /// Returns whether `id` has the form of an attempt's ID, which is reserved for the adapter.
@@ -112,7 +118,12 @@ impl AttemptStore {
             let next = self.load_attempt(gateway, action_index, attempt.number + 1).await?;
             if next.command.is_none() {
                 let next_number = if attempt.command.is_some() { next.number } else { attempt.number };
-                return Ok(Attempt { next_number, rearm_time: contents.rearm_times[action_index], ..attempt });
+                return Ok(Attempt {
+                    next_number,
+                    rearm_time: contents.rearm_times[action_index],
+                    repeated_cut_time: contents.repeated_cut_time,
+                    ..attempt
+                });
             }
             attempt = next;
         }
@@ -129,10 +140,29 @@ impl AttemptStore {
                 result => Some(result?),
             };
             if command.as_ref().is_none_or(|command| (command.aircraft, command.action) == (self.aircraft, action)) {
-                return Ok(Attempt { number, id, command, next_number: number, rearm_time: None });
+                return Ok(Attempt {
+                    number,
+                    id,
+                    command,
+                    next_number: number,
+                    rearm_time: None,
+                    repeated_cut_time: None,
+                });
             }
             number += 1;
         }
+    }
+
+    /// A stored time in the future shows that the clock has stepped back, and is replaced.
+    pub async fn store_repeated_cut(&self, gateway: &Gateway, issue_time: SystemTime) -> Result<(), ApiError> {
+        let update = |stored: Option<Contents>| {
+            let contents = stored.unwrap_or_else(|| self.initial.clone());
+            let stored_time = contents.repeated_cut_time.filter(|&time| time <= read_common_time());
+            Ok(Contents { repeated_cut_time: stored_time.max(Some(issue_time)), ..contents })
+        };
+        // The attempt may have executed, so no error may become a rejection.
+        let result = gateway.update_value(&self.key, update).await;
+        result.map(drop).map_err(|error| ApiError::Unavailable(error.to_string()))
     }
 
     /// Arms the attempt `number`, unless that or a later one is armed.

@@ -126,9 +126,9 @@ pub struct CallReference {
     /// Whether its first frame has a `confirmation` above 0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub starts_with_retransmission: bool,
-    /// Unless it is a setpoint: the index of the replica that received its first frame, and that frame's source.
+    /// The IP address of its first frame, if that differs and both frames can be of one client with two links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first_link: Option<(u32, IpAddr)>,
+    pub first_address: Option<IpAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

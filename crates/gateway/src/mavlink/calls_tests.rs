@@ -715,3 +715,39 @@ fn rejection_of_a_first_frame_binds_later_frames_or_yields_to_a_logged_one() {
         assert_eq!(add_frame(&mut log, create_setpoint(3100, 2, 0, 900)), Some((900, Role::Original)));
     }
 }
+
+#[test]
+fn fuel_cut_with_its_own_signature_is_answered_at_another_replica() {
+    let [first, second] = [100, 900].map(|time_ms| {
+        let mut cut = create_fuel_cut(1, 0, time_ms);
+        (cut.signature_timestamp, cut.frame.signature_link_id) = (Some(time_ms), Some(0));
+        cut
+    });
+    assert_eq!(add_frame(&mut create_log(&[first]), move_to_other_replica(second)), Some((100, Role::Acknowledged)));
+}
+
+#[test]
+fn gaps_of_the_previous_cycle_drop_no_setpoint_after_a_change_of_replica() {
+    let (mut log, mut links) = (CallLog::default(), [None, None]);
+    for index in 0..40 {
+        let (sequence, receiver_id) = ((13 * index) as u8, u32::from(index >= 30));
+        let mut setpoint = create_setpoint(index, sequence, 0, 200 * index + 100);
+        setpoint.frame.receiver_id = receiver_id;
+        let heartbeats = [10, 8, 6, 4, 2].map(|distance| sequence.wrapping_sub(distance));
+        let call = add_frame(&mut log, receive_on_link(&mut links[receiver_id as usize], heartbeats, setpoint));
+        assert_eq!(call, Some((setpoint.frame.id, Role::Original)));
+    }
+}
+
+#[test]
+fn frame_from_another_ip_address_has_the_first_one_s_only_if_it_can_repeat_it() {
+    for (sequence, confirmation, time_ms, expected) in
+        [(6, 1, 20_000, true), (90, 1, 2000, true), (6, 0, 2000, false), (90, 1, 20_000, false)]
+    {
+        let mut log = create_log(&[create_action(MavCmd::MAV_CMD_DO_GRIPPER, 5, 0)]);
+        let mut release = move_to_other_replica(create_action(MavCmd::MAV_CMD_DO_GRIPPER, sequence, time_ms));
+        (release.frame.address, release.frame.confirmation) = (([127, 0, 0, 2], 1).into(), confirmation);
+        add_frame(&mut log, release);
+        assert_eq!(log.entries[1].call.first_address.is_some(), expected, "sequence {sequence} at {time_ms} ms");
+    }
+}

@@ -164,17 +164,25 @@ impl Commander {
         }
         let (id, action, is_retry) =
             (attempt.id, CommandAction::NON_REPEATABLE[action_index], attempt.command.is_some());
+        let issue_time = call.reference.issue_time;
+        let precedes_repeated_cut =
+            attempt.repeated_cut_time.is_some_and(|time| issue_time < time && time <= read_common_time());
         // Another client's submission may come first, so the result of this one is checked too.
         let command = match attempt.command {
             Some(command) => command,
             None if call.reference.role == Role::Untraceable => {
                 return Ok(reject_retransmission("it may repeat a rejected request"));
             }
-            None if action == CommandAction::RestartEngine && self.has_fuel_cut_overtaken(call).await? => {
+            None if action == CommandAction::RestartEngine
+                && (precedes_repeated_cut || self.has_fuel_cut_overtaken(call).await?) =>
+            {
                 return Ok(reject_retransmission("a later fuel cut superseded it"));
             }
             None => self.submit_command(call, &id, action, None).await?,
         };
+        if is_retry && action == CommandAction::CutFuelValve && may_have_effect(&command) {
+            self.attempts.store_repeated_cut(&self.gateway, issue_time).await?;
+        }
         let advice =
             format!("to re-arm: MAV_CMD_USER_2 {} {}", action_index + 1, attempt.next_number.max(attempt.number + 1));
         let format_denial = |cause: String| format!("not repeated: {id} {cause}; {advice}");
@@ -305,11 +313,9 @@ fn reject_retransmission(cause: &str) -> Progress {
     Progress::Finished(Reply::new(MavResult::MAV_RESULT_TEMPORARILY_REJECTED, text))
 }
 
-/// A client's links to two replicas can have different IP addresses, so the call's first frame names it. Two addresses at
-/// one replica are two clients.
-fn get_call_address(Call { frame, reference, .. }: &Call) -> IpAddr {
-    let other_link = reference.first_link.filter(|&(receiver_id, _)| receiver_id != frame.receiver_id);
-    other_link.map_or(frame.address.ip(), |(_, address)| address)
+/// A client's links to two replicas can have different IP addresses, so the call's first frame names it.
+fn get_call_address(call: &Call) -> IpAddr {
+    call.reference.first_address.unwrap_or(call.frame.address.ip())
 }
 
 fn is_own_command(call: &Call, command: &Command) -> bool {

@@ -84,6 +84,18 @@ impl Frame {
 }
 
 impl Reception {
+    /// Returns whether this can be a copy or a retransmission of `first` at another replica. Any other frame from another IP
+    /// address is that of a client with the same IDs.
+    fn may_continue_on_other_link(&self, first: &Frame) -> bool {
+        let (frame, distance) = (&self.frame, self.frame.get_distance_from(first));
+        let is_repeat = match frame.confirmation {
+            0 if self.counts_transmissions() => distance == 0,
+            0 => distance <= MAX_REORDER_DISTANCE,
+            _ => distance <= MAX_REORDER_DISTANCE || frame.is_in_window_of(first),
+        };
+        is_repeat && frame.receiver_id != first.receiver_id
+    }
+
     /// Returns whether this is an unsigned setpoint that would undo `logged`, and has a number that `logged` has skipped.
     fn fills_gap_before(&self, logged: &Frame) -> bool {
         let frame = &self.frame;
@@ -368,8 +380,10 @@ impl<'a> EqualCall<'a> {
         let successor = successors.rfind(|entry| !is_passed && !frame.is_ahead_of(&entry.frame));
         let overtaking = self.entries.iter().copied().find(|entry| frame.is_overtaken_by(&entry.frame));
         // A copy can have its own signature. On a link that is older than the original, it is no next run's frame.
+        // A fuel cut needs an answer, which lets its retry through.
         let original = self.entries.iter().copied().rfind(|entry| {
             frame.equals_without_signature(&entry.frame)
+                && !frame.is_fuel_cut()
                 && frame.receiver_id != entry.frame.receiver_id
                 && reception.link_start_time.max(reception.sequence_reset_time) < entry.frame.arrival_time
         });
@@ -452,7 +466,9 @@ pub fn classify_frame(log: &CallLog, reception: &Reception, now: SystemTime) -> 
         Role::Original => Role::Pending,
         role => role,
     };
-    let call = CallReference { role, ..previous.call };
+    let first = &call.entries[0].frame;
+    let is_second_link = first.address.ip() != frame.address.ip() && reception.may_continue_on_other_link(first);
+    let call = CallReference { role, first_address: is_second_link.then_some(first.address.ip()), ..previous.call };
     Some(Entry { frame, call, acknowledgement: None, round_trip_time, link_start_time: None })
 }
 
@@ -465,7 +481,7 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
             issue_time,
             role,
             starts_with_retransmission: frame.confirmation > 0,
-            first_link: (!is_setpoint).then_some((frame.receiver_id, frame.address.ip())),
+            first_address: None,
         };
         Some(Entry {
             frame,
@@ -501,7 +517,11 @@ fn start_call(log: &CallLog, reception: &Reception, now: SystemTime) -> Option<E
     let successors = log.entries.iter().filter(|entry| entry.is_successor_of(&frame));
     let successor = successors.filter(is_comparable).rfind(is_decisive);
     let successor = successor.filter(|successor| frame.is_overtaken_by(&successor.frame));
-    match successor.or_else(|| log.entries.iter().rfind(|entry| reception.fills_gap_before(&entry.frame))) {
+    // A new link has not seen the counter advance, but a logged frame with a distant number shows it too.
+    let mut cycle_entries = log.entries.iter().rev().take_while(|Entry { frame: other, .. }| {
+        frame.get_distance_from(other).min(other.get_distance_from(&frame)) < 2 * MAX_REORDER_DISTANCE
+    });
+    match successor.or_else(|| cycle_entries.find(|entry| reception.fills_gap_before(&entry.frame))) {
         Some(successor) if !needs_acknowledgement(reception, successor) => None,
         Some(_) => create_entry(Role::Untraceable),
         None => create_entry(Role::Original),

@@ -31,6 +31,8 @@ const CUT_FUEL: (MavCmd, [f32; 2]) = (MavCmd::MAV_CMD_USER_1, [1.0, 0.0]);
 struct Faults {
     /// Look-ups for the cargo actuator get no reply, as during its gap.
     is_cargo_held: AtomicBool,
+    /// The submission of an engine restart stays on its way to the leader.
+    is_restart_held: AtomicBool,
     held_requests: Mutex<Vec<Request>>,
     is_journal_failing: AtomicBool,
 }
@@ -51,6 +53,13 @@ fn run_driver(inbox: Inbox, gateway: &Gateway, faults: &Faults) {
         let transaction = match request.operation.clone() {
             Operation::Edit(edit) if !faults.is_journal_failing.load(Ordering::Relaxed) => {
                 Transaction { edits: vec![edit], ..Default::default() }
+            }
+            Operation::Submit { submission, .. }
+                if submission.spec.id.as_str().contains("restart")
+                    && faults.is_restart_held.load(Ordering::Relaxed) =>
+            {
+                faults.held_requests.lock().unwrap().push(request);
+                continue;
             }
             Operation::Submit { aircraft, submission, operator, .. } => {
                 let record =
@@ -284,6 +293,36 @@ fn retransmission_from_another_ip_address_is_the_same_client_s_only_at_another_r
         client.socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         assert_eq!(client.call_command(RELEASE_CARGO, sequence), expected);
     }
+}
+
+#[test]
+fn restart_that_arrived_before_a_repeated_fuel_cut_is_rejected() {
+    let test = TestGateway::start_threads();
+    let ((paused_port, mut first_link), mut second_link) = (test.create_port(false), test.start_port(false));
+    assert_eq!(second_link.call_command(CUT_FUEL, 0), ACCEPTED);
+    // The kernel turns its receive timestamps on asynchronously, and within 2 s the next cut can be a retransmission.
+    std::thread::sleep(Duration::from_secs(2));
+    let restart = (MavCmd::MAV_CMD_DO_ENGINE_CONTROL, [1.0, 0.0]);
+    first_link.system_id = 254;
+    first_link.send_command(restart, 0);
+    assert_eq!(second_link.call_command(CUT_FUEL, 0), ACCEPTED);
+    test.runtime.spawn(paused_port.serve_clients());
+    let get_result = |message| if let MavMessage::COMMAND_ACK(data) = message { Some(data.result) } else { None };
+    assert_eq!(first_link.wait_for_message(get_result), MavResult::MAV_RESULT_TEMPORARILY_REJECTED);
+    assert_eq!(first_link.call_command(restart, 0), ACCEPTED);
+}
+
+/// An expected failure: see journal/bug-527-mavlink-restart-undoes-repeated-cut.md.
+#[test]
+#[should_panic = "an earlier restart is in flight"]
+fn repeated_fuel_cut_is_not_accepted_while_an_earlier_restart_is_in_flight() {
+    let test = TestGateway::start_threads();
+    let [mut first_link, mut second_link] = [(); 2].map(|()| test.start_port(false));
+    assert_eq!(second_link.call_command(CUT_FUEL, 0), ACCEPTED);
+    test.faults.is_restart_held.store(true, Ordering::Relaxed);
+    first_link.send_command((MavCmd::MAV_CMD_DO_ENGINE_CONTROL, [1.0, 0.0]), 0);
+    first_link.wait_for_message(|_| test.faults.held_requests.lock().unwrap().first().map(drop));
+    assert_ne!(second_link.call_command(CUT_FUEL, 0), ACCEPTED, "an earlier restart is in flight");
 }
 
 #[test]
