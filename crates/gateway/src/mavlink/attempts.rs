@@ -154,11 +154,11 @@ impl AttemptStore {
     }
 
     /// A stored time in the future shows that the clock has stepped back, and is replaced.
-    pub async fn store_repeated_cut(&self, gateway: &Gateway, issue_time: SystemTime) -> Result<(), ApiError> {
+    pub async fn store_repeated_cut(&self, gateway: &Gateway, arrival_time: SystemTime) -> Result<(), ApiError> {
         let update = |stored: Option<Contents>| {
             let contents = stored.unwrap_or_else(|| self.initial.clone());
             let stored_time = contents.repeated_cut_time.filter(|&time| time <= read_common_time());
-            Ok(Contents { repeated_cut_time: stored_time.max(Some(issue_time)), ..contents })
+            Ok(Contents { repeated_cut_time: stored_time.max(Some(arrival_time)), ..contents })
         };
         // The attempt may have executed, so no error may become a rejection.
         let result = gateway.update_value(&self.key, update).await;

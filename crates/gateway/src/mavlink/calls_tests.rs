@@ -733,7 +733,7 @@ fn gaps_of_the_previous_cycle_drop_no_setpoint_after_a_change_of_replica() {
         let (sequence, receiver_id) = ((13 * index) as u8, u32::from(index >= 30));
         let mut setpoint = create_setpoint(index, sequence, 0, 200 * index + 100);
         setpoint.frame.receiver_id = receiver_id;
-        let heartbeats = [10, 8, 6, 4, 2].map(|distance| sequence.wrapping_sub(distance));
+        let heartbeats = [12, 11, 10, 8, 6, 4, 2].map(|distance| sequence.wrapping_sub(distance));
         let call = add_frame(&mut log, receive_on_link(&mut links[receiver_id as usize], heartbeats, setpoint));
         assert_eq!(call, Some((setpoint.frame.id, Role::Original)));
     }

@@ -181,7 +181,7 @@ impl Commander {
             None => self.submit_command(call, &id, action, None).await?,
         };
         if is_retry && action == CommandAction::CutFuelValve && may_have_effect(&command) {
-            self.attempts.store_repeated_cut(&self.gateway, issue_time).await?;
+            self.attempts.store_repeated_cut(&self.gateway, call.frame.arrival_time).await?;
         }
         let advice =
             format!("to re-arm: MAV_CMD_USER_2 {} {}", action_index + 1, attempt.next_number.max(attempt.number + 1));

@@ -300,8 +300,8 @@ fn restart_that_arrived_before_a_repeated_fuel_cut_is_rejected() {
     let test = TestGateway::start_threads();
     let ((paused_port, mut first_link), mut second_link) = (test.create_port(false), test.start_port(false));
     assert_eq!(second_link.call_command(CUT_FUEL, 0), ACCEPTED);
-    // The kernel turns its receive timestamps on asynchronously, and within 2 s the next cut can be a retransmission.
-    std::thread::sleep(Duration::from_secs(2));
+    // The kernel turns its receive timestamps on asynchronously.
+    std::thread::sleep(Duration::from_millis(200));
     let restart = (MavCmd::MAV_CMD_DO_ENGINE_CONTROL, [1.0, 0.0]);
     first_link.system_id = 254;
     first_link.send_command(restart, 0);
