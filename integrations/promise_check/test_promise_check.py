@@ -557,6 +557,12 @@ def test_physics_count_only_an_effect_that_occurs(fields, expected):
     assert (model.effect_count, model.release_count, model.failed_effect) == expected
 
 
+def remove_competing_deliveries(evidence, execution):
+    """After a slow fsync, the previous command is sent again in the frame of `execution`, with the same deadline."""
+    sends = evidence.list_events("sent", frame=execution["bound_frame"])
+    evidence.remove_events([sent for sent in sends if sent.get("id") not in (None, execution["id"])])
+
+
 @pytest.mark.parametrize("witness", [None, "inherited", "delivery"])
 def test_p2_effect_whose_event_a_kill_destroyed_needs_another_witness(pickled_evidence, witness):
     evidence = pickle.loads(pickled_evidence)
@@ -567,6 +573,7 @@ def test_p2_effect_whose_event_a_kill_destroyed_needs_another_witness(pickled_ev
         inherited = fields | {"event": "effect_inherited", "process": "airframe", "sequence": sequence}
         evidence.events.insert(evidence.events.index(execution), inherited)
     if witness == "delivery":
+        remove_competing_deliveries(evidence, execution)
         for event in evidence.list_events("started"):
             event["host"] = 0
     evidence.remove_events([execution])
@@ -748,6 +755,7 @@ def test_p2_repeated_effect_does_not_pass_under_the_id_of_a_later_delivery(pickl
     """On one host, the airframe loses its disk and an effect's event. That effect has the previous one's deadline."""
     evidence = pickle.loads(pickled_evidence)
     execution = evidence.get_execution(1)
+    remove_competing_deliveries(evidence, execution)
     for event in evidence.list_events("started"):
         event["host"] = 0
     evidence.remove_events([execution])
