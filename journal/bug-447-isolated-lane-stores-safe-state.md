@@ -11,5 +11,6 @@ We had argued that no fix exists, since the gateway gets the same messages as if
 **Tests.** `lane_that_only_the_gateway_hears_proves_no_safe_state`, `single_lane_proves_the_safe_state_once_the_surface_has_confirmed_it` and `isolated_lane_confirms_only_a_safe_state_that_the_surface_has_entered`.
 `isolated_lane_inflates_missed_count` now fails on the event too.
 
-**Cost.** One more observation for each lane and safe state. If the surface and two lanes are all lost, the event is stored only when one of them returns. The status does not wait: it is critical, with the cause
-"the surface does not report, so its output is unknown".
+**Cost.** One more observation for each lane and safe state.
+
+This fix caused [bug 534](bug-534-dead-lanes-store-no-safe-state.md), which brought back a narrower inference, and [bug 535](bug-535-returning-lane-stores-safe-state.md).

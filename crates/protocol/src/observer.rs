@@ -29,6 +29,8 @@ const PROBE_TIMEOUT_FRAMES: u16 = 1250;
 /// Missed frames that are at most this far apart form one run.
 const RUN_GAP_FRAMES: u64 = 50;
 const MAX_RUN_FRAMES: u64 = 3000;
+/// A running lane enters the safe state within this many frames of the surface's last report.
+const MAX_SAFE_STATE_DELAY_FRAMES: u64 = 40;
 /// A peer causes this many observations at once, and then one in each interval, so a liar can't evict the others.
 const BURST_OBSERVATIONS: u16 = 32;
 const OBSERVATION_INTERVAL_FRAMES: u16 = 500;
@@ -63,6 +65,9 @@ pub struct Observer {
     surface_state: Option<(Epoch, bool, u64)>,
     /// Whether the current safe state has its `SafeStateConfirmed`.
     is_safe_state_confirmed: bool,
+    /// The frames of the surface's latest report to this boot, and of the start of this lane's latest safe state.
+    surface_report_frame: Frame,
+    safe_state_frame: Frame,
     /// A leaky bucket for each subject, which loses 1 in each frame.
     bucket_levels: [u16; Process::PEER_COUNT],
     /// The subjects of each condition whose start the bucket has not yet admitted.
@@ -169,13 +174,16 @@ impl Observer {
         let grant = self.process.get_lane().and_then(|lane| report.grants[lane]);
         let Some(grant) = grant.filter(|grant| grant.boot == boot.0) else { return };
         let (previous, state) = (self.surface_state, (report.epoch, !report.is_safe(), grant.fencing_token));
-        if Some(state) <= previous {
+        if Some(state) < previous {
             return;
         }
+        let previous_frame = std::mem::replace(&mut self.surface_report_frame, frame);
         self.surface_state = Some(state);
         let previous_epoch = previous.map(|(epoch, ..)| epoch).or(report.summary.map(|summary| summary.epoch));
         let epoch_gap = previous_epoch.map_or(0, |epoch| report.epoch.0.saturating_sub(epoch.0));
-        if epoch_gap > 0 {
+        // An epoch that this lane has missed says nothing about a safe state that it has entered only on its return.
+        let covers_gap = self.safe_state_frame <= previous_frame + MAX_SAFE_STATE_DELAY_FRAMES;
+        if epoch_gap > 0 && (report.is_safe() || covers_gap) {
             self.confirm_safe_state(frame);
         }
         let is_fenced = previous.is_none_or(|(.., fencing_token)| fencing_token != grant.fencing_token);
@@ -308,12 +316,15 @@ impl Observer {
         if !is_active {
             self.subjects[condition as usize].remove_process(subject);
             self.add_observation(frame, subject, Left(condition));
+            if condition == SafeState {
+                self.surface_report_frame = Frame(0);
+            }
         } else if condition == SafeState || self.admit_observation(subject) {
             self.subjects[condition as usize].insert_process(subject);
             self.deferred_subjects[condition as usize].remove_process(subject);
             self.add_observation(frame, subject, Entered(condition));
             if condition == SafeState {
-                self.is_safe_state_confirmed = false;
+                (self.is_safe_state_confirmed, self.safe_state_frame) = (false, frame);
                 if self.surface_state.is_some_and(|(_, has_moved, _)| !has_moved) {
                     self.confirm_safe_state(frame);
                 }

@@ -48,6 +48,9 @@ struct Report {
     /// Whether the surface itself has reported this safe state.
     #[serde(default)]
     has_surface_report: bool,
+    /// Whether the gateway has missed two channels during this safe state. They may fly on behind a partition.
+    #[serde(default)]
+    has_unheard_channels: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -206,6 +209,7 @@ impl Correlator {
                     frame: first_frame.unwrap_or(frame),
                     is_orphaned: false,
                     has_surface_report: false,
+                    has_unheard_channels: false,
                 });
             }
             ObservedChange::Left(Condition::SafeState) => {
@@ -436,8 +440,11 @@ impl Correlator {
             // A lane that is cut off believes in a safe state while the other two fly on, also if the gateway hears only it.
             Condition::SafeState => {
                 let absent = self.list_absent(topology, frame, std::iter::empty());
-                self.iter_reports(key).any(|report| report.has_surface_report)
-                    || (observers | absent & ProcessSet::LANES).count_members() as usize >= topology.get_lane_majority()
+                let is_last_lane =
+                    ((observers | self.list_subjects(Process::GATEWAY)) & ProcessSet::LANES) == ProcessSet::LANES;
+                self.iter_reports(key).any(|report| {
+                    report.has_surface_report || is_last_lane && !report.has_unheard_channels && !report.is_orphaned
+                }) || (observers | absent & ProcessSet::LANES).count_members() as usize >= topology.get_lane_majority()
             }
             _ => true,
         };
@@ -445,6 +452,10 @@ impl Correlator {
     }
 
     fn update_confirmed(&mut self, topology: Topology, frame: Frame, has_moved: bool, findings: &mut Vec<Finding>) {
+        if (self.list_subjects(Process::GATEWAY) & ProcessSet::CHANNELS).count_members() >= 2 {
+            let safe_states = self.reports.iter_mut().filter(|report| report.key.condition == Condition::SafeState);
+            safe_states.for_each(|report| report.has_unheard_channels = true);
+        }
         let mut keys: Vec<_> = self.reports.iter().map(|report| report.key).chain(self.confirmed.clone()).collect();
         // The safe state comes last, since it depends on the silences.
         keys.sort_by_key(|key| key.condition);

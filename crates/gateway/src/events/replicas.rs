@@ -45,7 +45,9 @@ impl ReplicaReporter {
         let (known_boots, mut events) = (self.boots.as_mut()?, Vec::new());
         let host_count = known_boots.len();
         for (host, boot) in replicas.iter().zip(boots).filter_map(|(replica, &boot)| Some((&replica.host, boot?))) {
-            let known = known_boots.entry(host.clone()).or_insert([boot; 2]);
+            // `gerrow up` has another loopback host at each start.
+            let key = if replicas.len() > 1 { host.clone() } else { String::new() };
+            let known = known_boots.entry(key).or_insert([boot; 2]);
             if known.iter().all(|known| known.abs_diff(boot) > MAX_DOWNLOAD_COUNT) {
                 *known = [boot, known[0]];
                 let name =

@@ -531,3 +531,43 @@ fn replica_s_restart_has_one_event_and_its_download_of_the_journal_has_none() {
         assert_eq!(events.map(|events| events.len()), expected_count, "boot {boot:?}");
     }
 }
+
+#[test]
+fn single_gateway_s_restart_has_an_event_under_another_host_name() {
+    use crate::api::{ReplicaHealth, ReplicaState};
+    let mut reporter = ReplicaReporter::default();
+    reporter.boots = Some(Default::default());
+    for (host, boot, expected_count) in [("127.0.0.2", 1, 0), ("127.0.0.3", 1 << 40, 1)] {
+        let replica = ReplicaState { host: host.into(), health: ReplicaHealth::Healthy, is_leader: true };
+        assert_eq!(reporter.observe_boots(&[replica], &[Some(boot)], 0, 0).unwrap().len(), expected_count);
+    }
+}
+
+/// Returns a fixture in which only lane 2 is heard and reports the safe state, while `channel_count` channels are unheard.
+fn create_last_lane_fixture(channel_count: usize) -> Fixture {
+    let mut fixture = Fixture::new(Topology::THREE_LANES);
+    fixture.status = create_silent_status(&[&CHANNELS[..channel_count], &LANES[..1]].concat());
+    let mut second_lane = fixture.status.processes[LANES[0].get_index()].clone();
+    second_lane.process = LANES[1];
+    fixture.status.processes.push(second_lane);
+    fixture.run_frames(200);
+    fixture.send_page(LANES[2], &[(1105, LANES[2], Entered(SafeState))]);
+    fixture
+}
+
+#[test]
+fn last_lane_proves_the_safe_state_unless_two_channels_may_fly_behind_a_partition() {
+    assert_eq!(create_last_lane_fixture(1).collect_safe_states(), [(SafeStateEntered, 1105)]);
+    let mut fixture = create_last_lane_fixture(2);
+    assert_eq!(fixture.collect_safe_states(), []);
+    // At the end of the partition, the channels are heard before the lanes.
+    CHANNELS.iter().for_each(|channel| fixture.status.processes[channel.get_index()].health = Health::Healthy);
+    assert_eq!(fixture.collect_safe_states(), []);
+}
+
+/// Bug 534. The gateway gets the same messages as in a partition.
+#[test]
+#[should_panic = "no event during the outage"]
+fn safe_state_is_stored_while_the_surface_two_lanes_and_two_channels_are_down() {
+    assert!(!create_last_lane_fixture(2).collect_safe_states().is_empty(), "no event during the outage");
+}

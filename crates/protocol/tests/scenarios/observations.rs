@@ -308,3 +308,21 @@ fn sensor_without_samples_has_one_silence_although_it_answers_probes() {
     let reports = reports.take().into_iter().filter(|report| (report.0, report.1) == (CHANNEL_A, sensor));
     assert_eq!(Vec::from_iter(reports.map(|report| report.2)), [Entered(Condition::Silent), Left(Condition::Silent)]);
 }
+
+#[test]
+fn epoch_that_a_lane_has_missed_confirms_no_later_safe_state_of_that_lane() {
+    let (mut aircraft, lane) = (Aircraft::start_with_lanes(), Process::LANES[2]);
+    let reports = collect_reports(&mut aircraft);
+    aircraft.device_filter = Box::new(move |message| match message {
+        DeviceMessage::SurfaceReport(receiver, _) if *receiver == lane => vec![],
+        _ => vec![0],
+    });
+    aircraft.run_frames(2);
+    aircraft.pause_process(lane, 2000 * MILLISECOND_NS);
+    aircraft.pause_process(Process::LANES[0], 500 * MILLISECOND_NS);
+    aircraft.run_frames(150);
+    aircraft.device_filter = Box::new(|_| vec![0]);
+    assert_eq!(aircraft.run_frames(50), 0);
+    assert!(reports.borrow().contains(&(lane, lane, Entered(Condition::SafeState))));
+    assert!(!reports.borrow().contains(&(lane, lane, SafeStateConfirmed)));
+}
