@@ -4,7 +4,8 @@
 
 **Cause.** `issued_at_ms` was validated before the ID was looked up, although it is no part of the body's comparison.
 
-**Fix.** A stored command is exempt, as it already was from the law's range.
+**Fix.** A stored command is exempt, as it already was from the law's range. The first version missed an ID behind a gap, as a model that tested it showed (`retry_in_gap_on_earlier_clock_gets_400`),
+and accepted a time beyond the described `int64`.
 
 **Test.** `issue_time_in_the_future_is_an_error_only_for_a_new_command`. Script: `retry_on_earlier_clock_gets_400`.
 

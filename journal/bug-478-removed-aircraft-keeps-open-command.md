@@ -8,4 +8,4 @@
 
 **Test.** `open_command_of_a_removed_aircraft_is_unknown_and_is_not_resumed`. Script: `removed_aircraft_keeps_open_command`.
 
-**Cost.** Such a command no longer executes if its aircraft returns within its time to live. Its retry and its cancellation still get the error that there is no such aircraft.
+**Cost.** Such a command no longer executes if its aircraft returns within its time to live. Its cancellation still gets the error that there is no such aircraft.

@@ -176,10 +176,14 @@ fn issue_time_in_the_future_is_an_error_only_for_a_new_command() {
     let submit_command = |id| {
         let issued_at_ms = Some(gerrow_gateway::api::read_unix_time_ms() + 600_000);
         let request = CommandRequest { issued_at_ms, ..create_request(id, "release-cargo", None) };
-        fleet.client.submit_command(0, &request, Duration::ZERO)
+        fleet.client.submit_command(0, &request, TIMEOUT)
     };
     assert_eq!(submit_command("drop").unwrap(), command);
     assert_eq!(get_http_status(submit_command("new")), 400);
+    let _pause = fleet.pause_processes(0, &Process::CONTROLLERS);
+    fleet.replace_gateway(|directory| std::fs::remove_dir_all(directory).unwrap());
+    // The request is held during the recovery, for longer than the client's timeout without a wait.
+    assert_eq!(get_http_status(submit_command("drop")), 503);
 }
 
 #[test]
@@ -196,6 +200,7 @@ fn open_command_of_a_removed_aircraft_is_unknown_and_is_not_resumed() {
     fleet.aircraft_count = 1;
     fleet.restart_fleet(|_| ());
     wait_until("the state `unknown`", || get_state(&fleet).filter(|state| state == "unknown"));
+    assert_eq!(fleet.run_uplink(1, "first", "release-cargo", None).state, CommandState::Executed);
     fleet.aircraft_count = 2;
     fleet.restart_fleet(|_| ());
     fleet.wait_until_flying();

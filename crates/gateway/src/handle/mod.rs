@@ -188,8 +188,19 @@ impl Gateway {
         self.0.group.wait_for_common_clock().await?;
         let received_at_ms = read_unix_time_ms().saturating_sub(arrival_time.elapsed().as_millis() as u64);
         operator.authorize_action(spec.action)?;
+        if let Err(error) = self.get_slot(aircraft) {
+            // A removed aircraft's commands stay in the journal.
+            let stored = self.require_resubmission(&spec, None, error.clone()).await?;
+            let is_equal = stored.aircraft == aircraft && stored.ttl_ms.is_none_or(|stored_ms| stored_ms == ttl_ms);
+            return if is_equal { Ok(stored) } else { Err(error) };
+        }
         if let Err(error) = request.validate_issue_time(received_at_ms) {
-            self.require_resubmission(&spec, error).await?;
+            // The API's description has the format `int64`.
+            if request.issued_at_ms > Some(i64::MAX as u64) {
+                return Err(error);
+            }
+            let target = (!request.is_new_id).then_some(Target { aircraft, actuator: spec.action.get_actuator() });
+            self.require_resubmission(&spec, target, error).await?;
         }
         self.validate_setpoint(aircraft, &spec).await?;
         let CommandRequest { issued_at_ms, is_new_id, .. } = *request;
@@ -211,13 +222,19 @@ impl Gateway {
     async fn validate_setpoint(&self, aircraft: u32, spec: &CommandSpec) -> Result<(), ApiError> {
         let current = self.get_slot(aircraft)?.get_setpoints().unwrap_or(self.0.law.initial_setpoints);
         let Err(error) = setpoints::check_range(&self.0.law.envelope, spec, current) else { return Ok(()) };
-        self.require_resubmission(spec, error).await
+        self.require_resubmission(spec, None, error).await.map(drop)
     }
 
-    /// Fails with `error` unless `spec` is stored. A resubmission stays valid when the law or the clock has changed since.
-    async fn require_resubmission(&self, spec: &CommandSpec, error: ApiError) -> Result<(), ApiError> {
-        match self.find_row(&spec.id, None).await {
-            Ok(stored) if stored.get_spec() == *spec => Ok(()),
+    /// Fails with `error` unless `spec` is stored. A resubmission stays valid when the law, the clock or the fleet has
+    /// changed since. For `target`, see [`Self::find_row`].
+    async fn require_resubmission(
+        &self,
+        spec: &CommandSpec,
+        target: Option<Target>,
+        error: ApiError,
+    ) -> Result<Command, ApiError> {
+        match self.find_row(&spec.id, target).await {
+            Ok(stored) if stored.get_spec() == *spec => Ok(stored),
             Ok(_) | Err(ApiError::NotFound(_)) => Err(error),
             Err(lookup_error) => Err(lookup_error),
         }
@@ -291,8 +308,9 @@ impl Gateway {
         slot_policy: SlotPolicy,
         timeout: Duration,
     ) -> Result<Command, ApiError> {
-        let outcomes = self.get_slot(aircraft)?.outcomes.subscribe();
+        let outcomes = self.get_slot(aircraft).map(|slot| slot.outcomes.subscribe());
         let command = self.submit_request(aircraft, request, operator, needs_token_check, slot_policy).await?;
+        let Ok(outcomes) = outcomes else { return Ok(command) };
         Ok(self.follow_command(command, outcomes, timeout).await)
     }
 

@@ -9,9 +9,10 @@ const MAX_REPORT_AGE_NS: i64 = 1000 * MILLISECOND_NS;
 /// The common clock of two replicas can differ by the delay between them.
 const MAX_CLOCK_ERROR_MS: u64 = 1000;
 
-/// Ends the time to live of a command that was accepted well after `now_unix_ms`, since its age is unknown.
+/// Ends the time to live of a command that was accepted well after `now_unix_ms`, unless the frames show its age.
 pub(super) fn expire_if_in_future(open: &mut OpenCommand, now_unix_ms: u64, now_ns: i64) {
-    if open.record.get_start_time_ms() > Some(now_unix_ms.saturating_add(MAX_CLOCK_ERROR_MS)) {
+    let has_frame_age = open.get_sent().and(open.record.get_origin()).is_some();
+    if !has_frame_age && open.record.get_start_time_ms() > Some(now_unix_ms.saturating_add(MAX_CLOCK_ERROR_MS)) {
         open.deadline_ns = now_ns;
     }
 }

@@ -469,6 +469,7 @@ fn p3_wall_clock_that_has_gone_back_does_not_resume_an_expired_command() {
         assert!(!is_resumed_after_clock_step(is_signed, 25_000, 60_000), "is_signed: {is_signed}");
     }
     assert!(!is_resumed_after_clock_step(true, 25_000, 22_000));
+    assert!(is_resumed_after_clock_step(true, 3000, 60_000));
 }
 
 /// An expected failure (journal/bug-474-earlier-clock-prolongs-command.md).
