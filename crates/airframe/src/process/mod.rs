@@ -148,7 +148,9 @@ impl<'a> DeviceProcess<'a> {
 
     fn receive_write_results(&mut self) {
         while let Ok((write, result)) = self.io.writer.results.try_recv() {
-            let was_failing = std::mem::replace(&mut self.is_disk_failing, result.is_err());
+            // Another aircraft's periodic write must not end the failure, or the warning would repeat each second.
+            let was_failing = self.is_disk_failing;
+            self.is_disk_failing = result.is_err() || was_failing && !write.is_synced;
             match (result, self.aircraft.get_mut(&write.aircraft)) {
                 (Ok(()), Some(aircraft)) => aircraft.handle_completed_write(&write, &mut self.io),
                 (Err(error), _) if !was_failing => {

@@ -470,10 +470,22 @@ impl Uplink {
         let expiries = open.get_sent().zip(self.recovery.earlier_expiry);
         let was_valid = expiries.is_some_and(|(body, earlier_expiry)| body.expiry + VALIDITY_FRAMES >= earlier_expiry);
         let may_skip_unread = was_valid && self.recovery.readers.iter().all(HeadReader::is_finished);
+        let iter_sequences = |actuator| {
+            let commands =
+                self.queue.iter().filter(move |other| other.get_actuator() == actuator && !other.is_rejected());
+            commands.filter_map(|other| other.record.get_sequence())
+        };
+        // P2: a resumption ends the earlier commands that are not resumed. Only a fuel cut's wait justifies that.
+        let own_sequence = open.record.get_sequence();
+        let delays_fuel_cut = iter_sequences(Process::FUEL).any(|sequence| Some(sequence) >= own_sequence);
+        let may_pass = |actuator| {
+            iter_sequences(actuator).all(|sequence| Some(sequence) > own_sequence)
+                || delays_fuel_cut && actuator != Process::FUEL
+        };
         self.chains.iter().try_fold(Sequence(0), |highest, chain| {
             let is_unread =
                 chain.first_mark_sequence.is_none() && !chain.has_read_mark && chain.state.missing.is_empty();
-            if is_unread && may_skip_unread && chain.actuator != open.get_actuator() {
+            if is_unread && may_skip_unread && chain.actuator != open.get_actuator() && may_pass(chain.actuator) {
                 return Some(highest);
             }
             Some(highest.max(chain.first_mark_sequence?)).filter(|_| self.find_gap(chain.actuator).is_none())
