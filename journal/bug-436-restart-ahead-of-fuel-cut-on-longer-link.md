@@ -1,4 +1,4 @@
-# Bug 436: on a long link, one restart of an actuator cost its command ahead of a fuel cut
+# Bug 436: on a long link, one restart of an actuator cost its command ahead of a fuel cut (partly fixed)
 
 **Found by** a model that measured the fix of [bug 433](bug-433-command-ahead-of-fuel-cut-given-up.md), in virtual time.
 
@@ -24,3 +24,8 @@
 **Tests.** `p2_command_ahead_of_a_fuel_cut_executes_after_one_restart_at_a_round_trip_of_900_ms` and `…_at_its_arrival`. Script: `actuator_restart_loses_command_before_cut` with `ROUND_TRIP_S=1.2`.
 
 **Cost.** Between 0.64 and 0.8 s, a fuel cut waits up to 3.4 s behind a slow crash loop, whose second boot the gateway hears too late.
+
+**What stays.** A model that attacked the fix still lost a command in 2 of 9 trials on real processes at 0.9 s, and also a fuel cut ahead of a setpoint. Probably the last version expires before the closure for the old boot returns, so no grace begins.
+There was no time for another attempt.
+
+**Expected failure.** `one_restart_drops_command_on_long_link`.

@@ -7,7 +7,7 @@
 **Cause.** A resumption needed all four marks, since a forgotten boot may have let a later command overtake the open one.
 
 **Fix.** A later command overtakes only after a receipt, which the command's own chain shows, or after a gateway has seen the command expire. If the journal's version is still valid in the first frame that the new boot hears, no earlier boot has seen that.
-Such a command needs no mark from another actuator, once both controllers' logs are read. The dead actuator's command is then given up after 100 ms, as it is for a new command.
+Such a command needs no mark from another actuator, once both controllers' logs are read. The dead actuator's command is then given up after 100 ms, if [a fuel cut waits](bug-495-resumed-setpoint-drops-fuel-cut.md).
 
 **Tests.** `p2_dead_actuator_costs_no_other_command_at_a_restart_of_the_gateway` fails without the fix. Script: `gateway_restart_drops_cut_behind_dead_actuator`, in which the cut takes 2.5 s, with the 1.8 s that a starting gateway waits.
 
