@@ -60,6 +60,8 @@ pub(crate) struct UnmovedTokens {
     pub is_new_host: bool,
     /// Whether each of its gateways keeps a host, which has the current operators.
     pub has_remaining_replica: bool,
+    /// Whether the old layout has several gateways. A move merges no configured `token_file`.
+    pub had_several_gateways: bool,
 }
 
 /// Version 1 lacks `is_restored`, and version 2 `token_origin`.

@@ -198,7 +198,12 @@ fn describe_unmoved_tokens(
             .flat_map(|&host| list_gateways(old_fleet, host))
             .any(|old_index| successions.contains(&(old_index, index)))
     });
-    UnmovedTokens { predecessor_indexes: predecessors.map(|pair| pair.0).collect(), is_new_host, has_remaining_replica }
+    UnmovedTokens {
+        predecessor_indexes: predecessors.map(|pair| pair.0).collect(),
+        is_new_host,
+        had_several_gateways: old_fleet.gateways.len() > 1,
+        has_remaining_replica,
+    }
 }
 
 /// Returns the sources whose data is from before a move that others have installed, and that is not known to be complete.

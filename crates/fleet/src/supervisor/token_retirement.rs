@@ -177,8 +177,9 @@ pub(super) fn retire_unmoved_operators(config: &SupervisorConfig, unmoved: &Unmo
         None => unmoved.predecessor_indexes.is_empty() && has_gateway_history(&config.directory),
     };
     if has_left_fleet || has_left_gateway {
+        let may_be_foreign = unmoved.had_several_gateways || has_several_gateways(config);
         // Without a remaining replica, a configured file may be the operator's only copy of the gateway's current one.
-        retire_token_files(config, has_left_fleet || unmoved.has_remaining_replica && has_several_gateways(config))?;
+        retire_token_files(config, has_left_fleet || unmoved.has_remaining_replica && may_be_foreign)?;
     }
     Ok(())
 }
