@@ -13,7 +13,7 @@ which it has evicted them. An older report is dropped, with one `events_lost` fo
 **Rejected by reasoning.** Waiting for every observer would hold all events for as long as one host is away.
 
 **Tests.** `late_observers_repeat_no_restart`, `silence_is_stored_once_however_late_its_observers_report`, `liar_s_long_silence_hides_no_late_report`, and
-`reports_of_evicted_occurrences_repeat_no_event_and_hide_no_later_one`, which also sets the aircraft's time back. `late_observers_repeat_none_of_many_restarts` was the expected failure; its status now shows the
-late observers as silent while they are cut off, as a gateway's does. Script: `late_observers_duplicate_events`.
+`reports_of_evicted_occurrences_repeat_no_event_and_hide_no_later_one`, which also sets the aircraft's time back. `late_observers_repeat_none_of_many_restarts` was the expected failure; it now expects
+`events_lost` if the late observers were never silent, and no event if they were. Script: `late_observers_duplicate_events`.
 
 **Cost.** The state that is committed with an aircraft's events grows by up to 5 KB, and by about 40 KB while a computer is unheard. Earlier states lack the keys, and earlier builds ignore them.

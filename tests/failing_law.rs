@@ -176,6 +176,7 @@ fn check_failure_after_each_reset(index: usize, name: &str) {
     let service = start_fleet(directory.path());
     service.wait_until_healthy(None);
     execute_heading(directory.path(), &service, LATE_HEADING_DEG + index);
+    service.wait_for_aircraft(|aircraft| aircraft["setpoints"]["heading_deg"] == (LATE_HEADING_DEG + index) as f64);
     for file_name in [DELAY_FILE_NAME, FAILURE_FILE_NAME] {
         std::fs::write(directory.path().join(file_name), "").unwrap();
     }

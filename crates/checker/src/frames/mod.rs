@@ -202,7 +202,7 @@ impl Frames {
         let counts = &mut context.report.frames;
         counts.safe_state += outage.first_safe_frame.map_or(0, |first| self.count_frames(&(first..last_frame + 1)));
         counts.total = counts.applied.saturating_add(counts.missed).saturating_add(counts.unchecked);
-        if self.last_applied.is_none() && counts.unchecked == 0 && !has_deleted_frames {
+        if self.last_applied.is_none() && counts.unchecked == 0 && (!has_deleted_frames || counts.missed > 0) {
             context.add_violation(Promise::Record, last_frame, "the record has no applied frame".to_owned());
         }
         outage

@@ -397,29 +397,35 @@ fn silence_on_an_intermittent_link_gets_its_alert_and_events_and_a_dropout_gets_
     assert_eq!(summaries, [(EventKind::Silent, Process::CARGO), (Recovered, Process::CARGO)]);
 }
 
-fn check_late_restarts(restart_count: u8) {
+fn check_late_restarts(restart_count: u8, expected_late_kinds: &[EventKind]) {
     let mut fixture = Fixture::new(Topology::THREE_LANES);
+    report_restarts(&mut fixture, &CHANNELS, restart_count);
+    assert_eq!(fixture.collect_kinds(), vec![Restarted; restart_count.into()]);
+    report_restarts(&mut fixture, &CONTROLLERS, restart_count);
+    assert_eq!(fixture.collect_kinds(), expected_late_kinds);
+}
+
+fn report_restarts(fixture: &mut Fixture, observers: &[Process], restart_count: u8) {
     let entries =
         Vec::from_iter((0..restart_count).map(|boot| (boot.into(), Process::SENSORS[1], Booted(BootId([boot; 8])))));
-    for (observers, expected_count) in [(&CHANNELS[..], restart_count.into()), (&CONTROLLERS[..], 0)] {
-        fixture.status = create_silent_status(if expected_count > 0 { &CONTROLLERS } else { &[] });
-        observers.iter().for_each(|&observer| _ = fixture.send_page(observer, &entries));
-        assert_eq!(
-            fixture.collect_kinds_of(Process::SENSORS[1], 200),
-            vec![Restarted; expected_count],
-            "expected_count {expected_count}"
-        );
-    }
+    observers.iter().for_each(|&observer| _ = fixture.send_page(observer, &entries));
 }
 
 #[test]
 fn late_observers_repeat_no_restart() {
-    check_late_restarts(3);
+    check_late_restarts(3, &[]);
 }
 
 #[test]
 fn late_observers_repeat_none_of_many_restarts() {
-    check_late_restarts(40);
+    check_late_restarts(40, &[EventsLost; 2]);
+
+    let mut fixture = Fixture::new(Topology::THREE_LANES);
+    for (silent, observers, expected_count) in [(&CONTROLLERS[..], &CHANNELS[..], 40), (&[], &CONTROLLERS[..], 0)] {
+        fixture.status = create_silent_status(silent);
+        report_restarts(&mut fixture, observers, 40);
+        assert_eq!(fixture.collect_kinds_of(Process::SENSORS[1], 200), vec![Restarted; expected_count]);
+    }
 }
 
 #[test]
