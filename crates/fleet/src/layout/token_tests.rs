@@ -275,6 +275,15 @@ fn host_without_data_that_missed_a_move_retires_its_operators() {
 
 #[test]
 fn replica_that_joins_another_gateway_in_a_move_retires_its_configured_token_file() {
+    let mut deployment = create_flown_fleet(&[&[1, 2, 3], &[4, 5, 6]], Some("operators.json"));
+    deployment.add_layout(&[&[0, 2, 3], &[4, 5, 1]]);
+    deployment.move_data("tokens.json*");
+    deployment.start_host(1);
+    assert_eq!(deployment.list_operators(1), NO_OPERATORS);
+}
+
+#[test]
+fn replaced_replica_that_returns_in_a_move_or_merge_retires_its_configured_token_file() {
     for gateways in [&[&[0, 2, 3][..], &[4, 5, 1]][..], &[&[4, 5, 1]]] {
         let mut deployment = create_flown_fleet(&[&[1, 2, 3], &[4, 5, 6]], Some("operators.json"));
         deployment.add_layout(&[&[0, 2, 3], &[4, 5, 6]]);
