@@ -5,3 +5,5 @@
 **Cause.** A paused gateway dates an HTTP cut without `issued_at_ms` when it reads it, and a MAVLink restart when the kernel received it. The restart gets `FAILED`, which is true, and the fuel stays cut.
 
 **Why the fix stays.** Ignoring undated cuts would let a waiting restart undo them, which is worse. We attempted no other fix.
+
+The fix of bug 527 has a like cost: an earlier cut's retransmission rejects a restart that is waiting in a replica (`mavlink_cut_retransmission_rejects_restart`). That frame equals a repeated cut whose first frame was lost.

@@ -742,7 +742,7 @@ fn gaps_of_the_previous_cycle_drop_no_setpoint_after_a_change_of_replica() {
 #[test]
 fn frame_from_another_ip_address_has_the_first_one_s_only_if_it_can_repeat_it() {
     for (sequence, confirmation, time_ms, expected) in
-        [(6, 1, 20_000, true), (90, 1, 2000, true), (6, 0, 2000, false), (90, 1, 20_000, false)]
+        [(6, 1, 9000, true), (6, 1, 20_000, false), (90, 1, 2000, true), (6, 0, 2000, false), (90, 1, 20_000, false)]
     {
         let mut log = create_log(&[create_action(MavCmd::MAV_CMD_DO_GRIPPER, 5, 0)]);
         let mut release = move_to_other_replica(create_action(MavCmd::MAV_CMD_DO_GRIPPER, sequence, time_ms));

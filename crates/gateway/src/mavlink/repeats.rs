@@ -91,7 +91,7 @@ impl Reception {
         let is_repeat = match frame.confirmation {
             0 if self.counts_transmissions() => distance == 0,
             0 => distance <= MAX_REORDER_DISTANCE,
-            _ => distance <= MAX_REORDER_DISTANCE || frame.is_in_window_of(first),
+            _ => is_within(first.arrival_time, frame.arrival_time, TIME_TO_LIVE),
         };
         is_repeat && frame.receiver_id != first.receiver_id
     }
