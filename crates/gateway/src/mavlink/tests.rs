@@ -309,6 +309,8 @@ fn restart_that_arrived_before_a_repeated_fuel_cut_is_rejected() {
     test.runtime.spawn(paused_port.serve_clients());
     let get_result = |message| if let MavMessage::COMMAND_ACK(data) = message { Some(data.result) } else { None };
     assert_eq!(first_link.wait_for_message(get_result), MavResult::MAV_RESULT_TEMPORARILY_REJECTED);
+    // From 0.4 to 2 s after the first frame, the retry would count as an unmarked retransmission.
+    std::thread::sleep(Duration::from_millis(2100));
     assert_eq!(first_link.call_command(restart, 0), ACCEPTED);
 }
 
