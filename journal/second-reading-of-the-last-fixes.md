@@ -11,8 +11,9 @@ The [earlier readings](changed-checks-since-829db40.md) end at 70308360.
 | `p2_effect_that_was_taken_back_is_denied…` has physics with `applied_effects` | It required a denial that is unsafe in the equal history of bug 395. | An expected failure of bug 574. `p2_fault_of_one_machine…` is unchanged, but passes only because its 60 seeds end before the first that fails, 71. |
 | `check_late_restarts` marks the late observers as silent, and counts one process's events | Not for three restarts, which passed with a healthy status. | It has both statuses. |
 | The checker omits "no applied frame" after any `size_bound` gap | Yes, if no frame remains (bug 532). The excuse also covered a remainder with only missed frames. | It no longer covers that. |
-| `replica_that_joins_another_gateway_in_a_move…` has the host leave in an earlier layout | No. It lost the host that leaves and joins in one move. | Open. |
+| `replica_that_joins_another_gateway_in_a_move…` has the host leave in an earlier layout | No. It lost the host that leaves and joins in one move. | Both cases have a test. |
 | `cancelled_release_after_restart` no longer waits for `cancel_requested` | Its search of the history now outlasts the interval under test (bug 435). | The verdict at the physics is the same, and a late cancellation can only fail it. It no longer shows that the cancellation is stored at once. |
+| `frame_from_another_ip_address…` takes a retransmission after 20 s for another client's | It required the wrong `ACCEPTED` of bug 529. | A case at 9 s replaces it. Known issue 529 has the `DENIED` that this costs. |
 
 ## As strict or stricter
 
@@ -36,7 +37,7 @@ The [earlier readings](changed-checks-since-829db40.md) end at 70308360.
 | Test | Race | Now |
 |---|---|---|
 | `check_failure_after_each_reset` | It waited for the initial heading, which a status from before the setpoint also has. | It first waits for the new heading. |
-| `restart_that_arrived_before_a_repeated_fuel_cut_is_rejected` | Its retry counts as a retransmission if the commits before it take 0.4 to 2 s. | Open. |
+| `restart_that_arrived_before_a_repeated_fuel_cut_is_rejected` | Its retry counts as a retransmission if the commits before it take 0.4 to 2 s. | It retries after 2.1 s. |
 
 **Wrong guess.** The mock of `run_uplink_with_replies` seemed to depend on a time query under 5 ms. The client repeats that query only for a setpoint, and a mock with replies 10 ms late got the same requests.
 
