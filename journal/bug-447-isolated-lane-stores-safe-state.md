@@ -14,3 +14,7 @@ We had argued that no fix exists, since the gateway gets the same messages as if
 **Cost.** One more observation for each lane and safe state.
 
 This fix caused [bug 534](bug-534-dead-lanes-store-no-safe-state.md), which brought back a narrower inference, and [bug 535](bug-535-returning-lane-stores-safe-state.md).
+
+**Open.** A model that tested these fixes still got a false event in 8 of 12 partitions of the gateway and one lane's host, now at the partition's end. 7030836 stored one at the start of 6 of 6.
+By reading, `find_proof` counts a lane that has just resumed as absent while the isolated lane's report still stands. No further fix was tried.
+Expected failure: `partition_with_gateway_stores_false_safe_state`.

@@ -20,3 +20,4 @@ The second applied the first rule to signed commands too, and a model that teste
   would remove that, but needs a new version of the journal, and was not tried.
 
 Expected failure: `p3_unsigned_command_expires_although_the_wall_clock_has_gone_back_by_less_than_its_age`, and the script with `--unsigned`.
+A model that tested the fix showed the signed case with `earlier_clock_executes_expired_sent_release`: a request that arrived 8 s after `issued_at_ms` executed 7 s after its `ttl_ms`, as on 7030836.

@@ -29,6 +29,13 @@ A third, likewise. The CPU time is about 3% higher.
 | 829db40 | 0; 0; 0 | 0.34; 0.34; 0.34 | 14.7; 14.6; 13.1 | 34; 28; 30 | 401; 390; 391 |
 | 3db167f | 0; 0; 0 | 0.35; 0.34; 0.35 | 15.3; 14.4; 14.8 | 31; 29; 30 | 407; 400; 405 |
 
+A fourth, after the last fix. The median command takes about 1.8 ms longer, and a process has a mean PSS of 351 KiB instead of 324. The ranges of the CPU time overlap.
+
+| Commit | Missed of 600,000 frames | Frame p50, ms | Uplink p50, ms | Uplink p99, ms | CPU per aircraft-frame, µs |
+|---|---|---|---|---|---|
+| 829db40 | 0; 0; 0 | 0.37; 0.35; 0.34 | 14.4; 14.2; 13.5 | 29; 29; 31 | 435; 409; 404 |
+| 9fb66d4 | 0; 0; 0 | 0.37; 0.36; 0.34 | 16.4; 16.0; 14.8 | 31; 32; 29 | 436; 432; 407 |
+
 ## Six hosts
 
 The same scenario with 48 aircraft and 283 commands, on six hosts that have five cores each of that machine and share its disk and its loopback interface:

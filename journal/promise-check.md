@@ -266,6 +266,20 @@ A fleet was flown again only after its failure had led to a change.
 | 54 `liveness.frames`, 117 `liveness.commands` | Starved cores. Those that we read lie in the minute in which the compilers started, with stalls of up to 90 ms in every process. | No change |
 | 14 `liveness.commands` in `redundant` | The physics failed an effect as late. The two that we read started in the last frame of their window, on starved cores. Where their last milliseconds went was not traced. | No change |
 
+Later, every campaign held in its one run on 5a1915b, with 12 cores each. Every overrun was of `liveness.frames`.
+
+| Campaign | IDs | Faults | Idle | Timing overruns | `unknown` |
+|---|---|---|---|---|---|
+| `one-gateway` | 50,447 | 1,683 | 60% | 117 | 0 |
+| `one-lane` | 50,969 | 1,784 | 63% | 85 | 0 |
+| `one-machine` | 50,405 | 1,676 | 79% | 1 | 0 |
+| `overlapping-single` | 50,935 | 1,570 | 71% | 47 | 13 |
+| `overlapping` | 52,804 | 1,610 | 52% | 9 | 0 |
+| `redundant` | 50,684 | 1,743 | 56% | 36 | 0 |
+| `restarts-one-gateway` | 45,440 | 600 | 65% | 3 | 0 |
+| `restarts-one-machine` | 46,854 | 600 | 73% | 0 | 0 |
+| `restarts` | 36,757 | 618 | 49% | 0 | 0 |
+
 ## The earlier series, on one lane and one gateway
 
 Every mode ran once on a release build of commit `f9f7784`, and no clause was violated. Up to four flights ran at a time on 20 cores

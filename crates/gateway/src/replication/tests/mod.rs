@@ -413,3 +413,25 @@ async fn replicas_connect_only_with_the_same_key_and_group_name() {
         }
     }
 }
+
+/// An expected failure: see journal/bug-580-restarted-replica-ignores-new-id.md.
+#[test]
+#[should_panic(expected = "is_new_id is ignored")]
+fn restarted_replica_keeps_is_new_id_in_the_epoch_of_its_peers() {
+    let mut restarted_view = GroupView {
+        leader: None,
+        change_time: Instant::now(),
+        epoch: None,
+        health: vec![ReplicaHealth::Healthy; 3],
+        boots: Vec::new(),
+        awaited_peers: Vec::new(),
+        has_common_clock: true,
+    };
+    let (mut peer_view, leader) = (restarted_view.clone(), Some(Leader { index: 0, term: 1 }));
+    peer_view.change_leader(leader);
+    let arrival_time = Instant::now();
+    std::thread::sleep(Duration::from_millis(1));
+    restarted_view.change_leader(leader);
+    assert!(!peer_view.may_have_forgotten(arrival_time, Some(Duration::ZERO)));
+    assert!(!restarted_view.may_have_forgotten(arrival_time, Some(Duration::ZERO)), "is_new_id is ignored");
+}
