@@ -24,3 +24,5 @@ that is confirmed while the ground link is down, so the bug would stay open.
 **Test.** `fetched_setpoint_keeps_its_operator_and_times_and_supersedes_an_older_one`.
 
 **Cost.** See the origin.
+
+Events and unacknowledged alerts are lost with the journal too, since no aircraft stores them. `reproductions/load` shows that with `--gateways 1 --disks stale,empty`; no fix was tried.
