@@ -70,13 +70,12 @@ class Outcome:
 async def submit_command(replicas: list[Replica], aircraft: int, body: Json, attempt_timeout_s: float) -> Outcome:
     start_unix_s = time.time()
     errors: list[str] = []
-    body = body | {"id": uuid.uuid4().hex, "is_new_id": True}
+    body = body | {"id": uuid.uuid4().hex}
     path = f"/v1/aircraft/{aircraft}/commands?wait_ms={round(attempt_timeout_s * 800)}"
     while True:
         reply = await replicas[0].send_request("POST", path, body, attempt_timeout_s)
         if reply.get("state") in FINAL_STATES or time.time() > start_unix_s + COMMAND_TIMEOUT_S:
             return Outcome(start_unix_s, time.time(), {"id": body["id"], "state": "unanswered"} | reply, errors)
-        body["is_new_id"] = False
         if "error" in reply:
             errors.append(reply["error"])
             replicas = replicas[1:] + replicas[:1]

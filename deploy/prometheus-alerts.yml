@@ -1,35 +1,36 @@
-# Example alert rules for the gateway's /metrics. They assume a scrape job named `gerrow` with an interval of 5 s.
+# Example alert rules for the gateway's /metrics. They assume a scrape job named `gerrow` with an interval of 5 s,
+# which has every replica of every gateway. Replicas report the same aircraft and commands, so those rules drop `instance`.
 groups:
   - name: gerrow
     rules:
       - alert: AircraftCritical
-        expr: gerrow_aircraft_alert_level == 2
+        expr: max by (aircraft) (gerrow_aircraft_alert_level) == 2
         labels: { severity: page }
         annotations:
           summary: Aircraft {{ $labels.aircraft }} is in the safe state, is unreachable, or has lost an actuator or its command history
       - alert: AircraftRedundancyLost
-        expr: gerrow_aircraft_alert_level == 1
+        expr: max by (aircraft) (gerrow_aircraft_alert_level) == 1
         for: 10s
         labels: { severity: warning }
         annotations:
           summary: Aircraft {{ $labels.aircraft }} has a silent or faulty computer, sensor or lane
       - alert: AircraftMissingFrames
-        expr: increase(gerrow_aircraft_missed_frames_total[1m]) > 5
+        expr: max by (aircraft) (increase(gerrow_aircraft_missed_frames_total[1m])) > 5
         labels: { severity: warning }
         annotations:
           summary: Aircraft {{ $labels.aircraft }} missed more than 5 frames in a minute
       - alert: CommandLostOrUnknown
-        expr: increase(gerrow_commands_total{state=~"lost|unknown"}[5m]) > 0
+        expr: max by (state) (increase(gerrow_commands_total{state=~"lost|unknown"}[5m])) > 0
         labels: { severity: page }
         annotations:
           summary: A command is {{ $labels.state }}; GET /v1/commands?state={{ $labels.state }} lists the IDs
       - alert: CommandFailed
-        expr: increase(gerrow_commands_total{state="failed"}[5m]) > 0
+        expr: max(increase(gerrow_commands_total{state="failed"}[5m])) > 0
         labels: { severity: page }
         annotations:
           summary: A device reported a failure; GET /v1/commands?state=failed lists the IDs
       - alert: SetpointRestored
-        expr: increase(gerrow_restored_setpoints_total[5m]) > 0
+        expr: max(increase(gerrow_restored_setpoints_total[5m])) > 0
         labels: { severity: warning }
         annotations:
           summary: A restart of actuator:surfaces reverted a setpoint, and the gateway restored it

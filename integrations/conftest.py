@@ -1,4 +1,5 @@
 import os
+from pathlib import Path
 
 import pytest
 
@@ -20,3 +21,11 @@ def stopped_fleet(tmp_path):
 def fleet(stopped_fleet):
     stopped_fleet.start_processes()
     return stopped_fleet
+
+
+@pytest.fixture
+def stopped_courier(tmp_path):
+    """One aircraft of tests/support/courier.rs, which `cargo build --example courier` builds."""
+    fleet = Fleet(str(Path(os.environ["GERROW_BINARY"]).parent / "examples/courier"), tmp_path / "data", 1)
+    yield fleet
+    fleet.stop_processes()

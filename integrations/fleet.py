@@ -31,6 +31,11 @@ def wait_until(get_value: Callable[[], T | None], description: str) -> T:
     raise TimeoutError(f"expected within {TIMEOUT_S} s: {description}")
 
 
+def is_stopped(pid: int) -> bool:
+    """After `kill` returns, the other threads run on until the one that takes SIGSTOP gets a core."""
+    return all("\nState:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
 def find_free_ports(kind: socket.SocketKind, port_count: int) -> int:
     """Returns the first of `port_count` consecutive free ports, below the ephemeral range."""
     for _ in range(100):
@@ -56,12 +61,20 @@ class Fleet:
         self.token: str | None = None
         self.supervisor: subprocess.Popen[bytes] | None = None
 
-    def start_processes(self, *extra_arguments: str) -> None:
+    def start_processes(self, *extra_arguments: str, operator: tuple[str, str] | None = None) -> None:
+        """With `operator`, a name and its rights, the gateway requires tokens, and `token` becomes that operator's."""
         command = [self.binary, "up", "--aircraft", str(self.aircraft_count), "--listen", self.address]
         command += ["--data-directory", str(self.data_directory), "--mavlink-base-port", str(self.mavlink_base_port)]
         command += ["--base-port", str(self.mavlink_base_port + self.aircraft_count)]
+        command += ["--require-tokens"] if operator else []
         self.supervisor = subprocess.Popen([*command, *extra_arguments])
+        if operator:
+            self.token = self.add_operator(*operator)
         self.wait_until_flying()
+
+    def add_operator(self, name: str, rights: str) -> str:
+        options = ["--rights", rights, "--data-directory", str(self.data_directory)]
+        return self.run_subcommand("token", "add", name, *options).strip()
 
     def stop_processes(self) -> None:
         if self.supervisor:
@@ -108,6 +121,7 @@ class Fleet:
         try:
             for pid in pids:
                 os.kill(pid, signal.SIGSTOP)
+            wait_until(lambda: all(map(is_stopped, pids)), "every thread has stopped")
             yield
         finally:
             for pid in pids:

@@ -7,7 +7,8 @@ all their ancestors.
 A controller may offer any record that was ever signed, or none, which covers stale disks, empty disks and lies. Only
 where the journal and a device are lost together does one controller's log count as intact.
 
-It exits with 1 if the design has a violation, or if it has none without one of its rules. See journal/journal-model.md.
+It exits with 1 if the design has a violation, or if it has none without one of its rules. See
+journal/decisions/journal-model.md.
 """
 
 import argparse

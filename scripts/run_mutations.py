@@ -25,11 +25,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 FORMAT_VERSION = 2
 VARIABLE_NAME = "GERROW_MUTATION"
-# Every mutated crate depends on this one.
-SWITCH_PATH = Path("crates/law/src/lib.rs")
+# Appended to each mutated file.
 SWITCH_SOURCE = f"""
-extern crate self as gerrow_law;
-pub fn is_mutated(name: &str) -> bool {{
+fn is_mutated(name: &str) -> bool {{
     static ENABLED: std::sync::OnceLock<String> = std::sync::OnceLock::new();
     ENABLED.get_or_init(|| std::env::var("{VARIABLE_NAME}").unwrap_or_default()) == name
 }}
@@ -72,16 +70,16 @@ def mutate_sources(mutations: list[Mutation]) -> dict[Path, str]:
     for mutation in mutations:
         for file_name, expression, replacement in mutation.edits:
             path = Path("crates", file_name)
-            branch = f'if gerrow_law::is_mutated("{mutation.name}") {{ {replacement} }} else '
+            branch = f'if is_mutated("{mutation.name}") {{ {replacement} }} else '
             branches[path][find_expression(path, expression)] += branch
-    texts = {SWITCH_PATH: (ROOT / SWITCH_PATH).read_text() + SWITCH_SOURCE}
+    texts = {}
     for path, spans in branches.items():
         if any(first[1] > second[0] for first, second in pairwise(sorted(spans))):
             raise MutationError(f"two different expressions overlap in {path}")
         text = (ROOT / path).read_text()
         for (start, end), conditions in sorted(spans.items(), reverse=True):
             text = f"{text[:start]}({conditions}{{ {text[start:end]} }}){text[end:]}"
-        texts[path] = text
+        texts[path] = text + SWITCH_SOURCE
     return texts
 
 
@@ -153,7 +151,7 @@ def catch_in_model(tree: Path, mutation_name: str, scenario: str) -> str | None:
 
 @functools.cache
 def find_failing_test(tree: Path, mutation_name: str, filters: str) -> str | None:
-    packages = ["-p", "gerrow-protocol", "-p", "gerrow-airframe"]
+    packages = ["-p", "gerrow-protocol", "-p", "gerrow-uplink", "-p", "gerrow-airframe"]
     command = ["cargo", "test", "--quiet", "--target-dir", "target", *packages, "--", *filters.split()]
     environment = os.environ | {VARIABLE_NAME: mutation_name}
     result = subprocess.run(command, cwd=tree, env=environment, capture_output=True, text=True, check=False)

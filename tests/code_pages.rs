@@ -1,4 +1,4 @@
-//! The kernel must not be able to reclaim the frame path's code (journal/code-pages.md).
+//! The kernel must not be able to reclaim the frame path's code (journal/decisions/code-pages.md).
 
 #[path = "support/wait.rs"]
 mod wait;
@@ -12,7 +12,7 @@ fn supervised_processes_map_no_file_on_disk() {
     let mut command = Command::new(env!("CARGO_BIN_EXE_gerrow"));
     command.current_dir(&directory).args(["up", "--listen", "127.0.0.1:0"]).stdout(Stdio::null());
     let mut supervisor = command.spawn().unwrap();
-    let memory_maps = wait::wait_until("13 aircraft processes", || {
+    let memory_maps = wait::wait_until("13 aircraft processes and 2 relays", || {
         let threads = fs::read_dir(format!("/proc/{}/task", supervisor.id())).ok()?.flatten();
         let pids: String =
             threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
@@ -21,7 +21,7 @@ fn supervised_processes_map_no_file_on_disk() {
             |pid: &&str| read_file(pid, "comm") == "gerrow\n" && read_file(pid, "cmdline").contains("node");
         let pids =
             pids.split_whitespace().filter(is_started).filter(|pid| !read_file(pid, "cmdline").contains("gateway"));
-        Some(pids.map(|pid| read_file(pid, "maps")).collect::<Vec<_>>()).filter(|maps| maps.len() == 13)
+        Some(pids.map(|pid| read_file(pid, "maps")).collect::<Vec<_>>()).filter(|maps| maps.len() == 15)
     });
     supervisor.kill().unwrap();
     supervisor.wait().unwrap();

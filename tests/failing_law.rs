@@ -164,7 +164,13 @@ fn check_late_failure(index: usize, name: &str, has_restart: bool) {
     service.wait_for_aircraft(|aircraft| {
         aircraft["mode"] == "flying"
             && aircraft["setpoints"]["heading_deg"] == 90.0
-            && aircraft["missed_frame_count"] != 0
+            // A restarted fleet's counter begins with its surface's start.
+            && (has_restart || aircraft["missed_frame_count"] != 0)
+    });
+    service.wait_for_json("/v1/commands", |page| {
+        let mut commands = page["commands"].as_array().unwrap().iter();
+        commands
+            .any(|command| command["id"].as_str().unwrap().starts_with("rollback-") && command["state"] == "executed")
     });
     assert_eq!(service.release_cargo("after"), "executed");
     println!("test failing_law: late {name} ... ok");

@@ -7,8 +7,6 @@ mod metrics;
 #[allow(dead_code)]
 #[path = "fleet/service.rs"]
 mod service;
-#[path = "replicas/tokens.rs"]
-mod tokens;
 #[path = "support/wait.rs"]
 mod wait;
 
@@ -18,8 +16,10 @@ use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use gerrow_gateway::api::{Aircraft, Command, CommandRequest, EventPage, HistoryPage, Telemetry};
-use gerrow_gateway::client::{Client, ClientError};
+use gerrow_api::client::{Client, ClientError};
+use gerrow_api::{Aircraft, Command, CommandRequest, EventPage, HistoryPage, Telemetry};
+use gerrow_journal::JournalWriter;
+use gerrow_journal::test_support::{HistoryGenerator, format_generated_id};
 use gerrow_record::CommandState;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tempfile::TempDir;
@@ -213,6 +213,43 @@ fn commands_flow_and_stay_known_when_the_leader_pauses_or_loses_its_disk() {
     group.assert_executions(&commands);
 }
 
+/// P2: an ID stays known for ever.
+#[test]
+fn oldest_sealed_id_stays_known_on_a_replica_that_had_a_damaged_segment_or_an_empty_disk() {
+    let mut group = Group::prepare_files(27);
+    group.start_hosts(0..4);
+    let (replicas, first) = (group.find_roles(), group.release_cargo(0, "first"));
+    replicas.into_iter().for_each(|index| assert_eq!(group.fetch_history(index).len(), 1));
+    replicas.into_iter().for_each(|index| group.services[index].take().unwrap().stop_process());
+    for index in replicas {
+        let (mut writer, _) = JournalWriter::open_journal(&group.get_journal_directory(index)).unwrap();
+        HistoryGenerator::new(7..8).append_segments(&mut writer, 3, 500);
+    }
+    let files = fs::read_dir(group.get_journal_directory(0).join("journal-segments")).unwrap();
+    let paths = Vec::from_iter(files.map(|file| file.unwrap().path()));
+    let intact = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    fs::write(&paths[0], [&[0; 100], &intact[0][100..]].concat()).unwrap();
+    group.start_hosts(0..3);
+    wait_until("the repair", || (fs::read(&paths[0]).ok()? == intact[0]).then_some(()));
+    let output = group.get_service(0).read_output();
+    assert!(output.contains(&format!("{} is damaged", paths[0].file_name().unwrap().display())), "{output}");
+    group.kill_host(1);
+    fs::remove_dir_all(group.get_journal_directory(1)).unwrap();
+    group.start_hosts([1]);
+    for index in 0..3 {
+        for id in [0, 500, 1000].map(format_generated_id) {
+            let client = group.create_client(index);
+            let old = wait_until("the sealed command", || client.get_command(&id, Duration::ZERO).ok());
+            let mut request = serde_json::to_value(&old).unwrap();
+            request.as_object_mut().unwrap().retain(|key, _| ["id", "action", "value"].contains(&key.as_str()));
+            let request: CommandRequest = serde_json::from_value(request).unwrap();
+            assert_eq!(wait_until("the retry", || client.submit_command(7, &request, Duration::ZERO).ok()), old);
+        }
+        assert_eq!(group.release_cargo(index, "first"), first);
+    }
+    group.assert_executions(&[first]);
+}
+
 /// P2: nothing is refused for a fault of one replica.
 #[test]
 fn gap_that_stays_open_holds_no_other_typed_id_after_a_change_of_the_leader() {
@@ -328,17 +365,20 @@ fn two_bootstrapped_replicas_catch_up_from_the_aircraft_and_the_third_keeps_its_
 
 /// P2: the first attempt waits in a paused replica's socket, while its retry executes and the others lose their disks.
 #[test]
-fn is_new_id_does_not_outlive_its_retry_in_a_paused_replica() {
+fn id_prefix_does_not_outlive_its_retry_in_a_paused_replica() {
     let mut group = Group::prepare_files(6);
     group.start_hosts(0..4);
     let [leader, follower, paused] = group.find_roles();
     group.release_cargo(paused, "first");
+    let info: gerrow_api::GatewayInfo =
+        Client::new(&format!("{}:{API_PORT}", group.hosts[paused]), None).fetch_json("/v1/gateway").unwrap();
+    let id = info.id_prefix.unwrap() + "generated";
     group.signal_gateway(paused, Signal::STOP);
-    let body = r#"{"id": "generated", "action": "release-cargo", "ttl_ms": 60000, "is_new_id": true}"#;
+    let body = format!(r#"{{"id": "{id}", "action": "release-cargo", "ttl_ms": 60000, "is_new_id": true}}"#);
     let mut stream = TcpStream::connect((group.hosts[paused].as_str(), API_PORT)).unwrap();
     let headers = format!("Host: {}\r\nContent-Length: {}", group.hosts[paused], body.len());
     write!(stream, "POST /v1/aircraft/0/commands?wait_ms=20000 HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
-    let retry = group.release_cargo(leader, "generated");
+    let retry = group.release_cargo(leader, &id);
     for index in [leader, follower] {
         group.kill_host(index);
         fs::remove_dir_all(group.get_journal_directory(index)).unwrap();
@@ -354,15 +394,15 @@ fn is_new_id_does_not_outlive_its_retry_in_a_paused_replica() {
     let reply = std::io::read_to_string(stream).unwrap();
     onboard_pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     assert!(reply.contains(" 503 ") && reply.contains("nothing was stored"), "{reply}");
-    assert_eq!(group.release_cargo(paused, "generated").executed_frame, retry.executed_frame);
-    assert_eq!(group.list_executed_ids(), ["first", "generated"]);
+    assert_eq!(group.release_cargo(paused, &id).executed_frame, retry.executed_frame);
+    assert_eq!(group.list_executed_ids(), ["first", &id]);
 }
 
 #[test]
 fn old_journal_reaches_every_replica_whether_its_host_starts_first_or_last() {
-    let version_1 = (&include_bytes!("../crates/gateway/fixtures/journal-v1.sqlite")[..], &["cut", "restart"][..]);
+    let version_1 = (&include_bytes!("../crates/journal/fixtures/journal-v1.sqlite")[..], &["cut", "restart"][..]);
     let version_2 =
-        (&include_bytes!("../crates/gateway/fixtures/journal-v2.sqlite")[..], &["late", "restart", "cut"][..]);
+        (&include_bytes!("../crates/journal/fixtures/journal-v2.sqlite")[..], &["late", "restart", "cut"][..]);
     for (test_index, is_last, (journal, last_ids)) in
         [(2, false, version_1), (3, true, version_1), (13, false, version_2), (14, true, version_2)]
     {
@@ -398,7 +438,7 @@ fn old_journal_reaches_every_replica_whether_its_host_starts_first_or_last() {
     }
 }
 
-/// P2: the aircraft's logs are gone, as after a change of placement, so only the late journal knows the commands.
+/// P2: the aircraft's logs are gone, so only the late journal knows the commands.
 #[test]
 fn single_gateway_that_joins_its_new_replicas_last_loses_nothing() {
     let mut group = Group::prepare_files(5);
@@ -409,11 +449,18 @@ fn single_gateway_that_joins_its_new_replicas_last_loses_nothing() {
         fs::rename(root.join("keys"), root.join(old_keys)).unwrap();
         run_gerrow(&root, "keygen fleet.toml --output-directory keys --secret-file keys-1/fleet.secret", 0);
     };
+    // The fleet begins with the single gateway.
+    fs::remove_file(root.join("fleet.toml.layouts")).unwrap();
+    hosts.iter().for_each(|host| fs::remove_file(root.join(format!("keys/{host}.keys"))).unwrap());
     configure_fleet(&replicated_text.replace(&format!("{:?}", &hosts[..3]), &format!("{:?}", &hosts[..1])), "keys-1");
     group.start_hosts([0, 3]);
     let client = group.create_client(0);
-    let request =
-        CommandRequest { id: "climb".into(), action: "set-altitude".into(), value: Some(4500.0), ..Default::default() };
+    let request = CommandRequest {
+        id: "climb".into(),
+        action: "set-altitude".into(),
+        value: 4500.0.into(),
+        ..Default::default()
+    };
     group.release_cargo(0, "drop");
     assert_eq!(client.submit_command(0, &request, OUTCOME_TIMEOUT).unwrap().state, CommandState::Executed);
     let fetch_aircraft =

@@ -57,7 +57,11 @@ impl Workspace {
     }
 
     fn read_report(&self, output_directory: &str) -> Value {
-        serde_json::from_slice(&fs::read(self.get_path(output_directory).join("report.json")).unwrap()).unwrap()
+        let bytes = fs::read(self.get_path(output_directory).join("report.json")).unwrap();
+        let report: Value = serde_json::from_slice(&bytes).unwrap();
+        // The checker excuses what a suspension costs, and no scenario of this file overloads its host.
+        assert_eq!(report["counters"]["suspended_processes"], Value::Null);
+        report
     }
 }
 
@@ -294,6 +298,19 @@ fn hosts_with_offset_clocks_fly_one_fleet() {
     assert_eq!(list_fault_counts(&report), [[2, 0]; 3]);
     assert_eq!(get_count(&report, "/faults_injected"), 6);
     assert!(get_count(&report, "/commands/executed") > 35);
+}
+
+#[test]
+fn slow_hosts_stall_their_processes_until_the_fault_ends() {
+    let _fleet = lock_fleet();
+    let keys = "kind = 'slow', share = 1, at_s = 0.5, duration_ms = 1000, overlap = true";
+    let cluster = Cluster::new(&format!(
+        "aircraft = 1\nduration_s = 4\nuplinks.ttl_ms = 100
+        fault = [{{target = 'host:0', {keys}}}, {{target = 'host:1', {keys}}}]"
+    ));
+    let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
+    assert_eq!(list_fault_counts(&report), [[1, 0]; 2]);
+    assert!((25..170).contains(&get_count(&report, "/frames/missed")), "{}", report["frames"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The processes' side. A driver only carries messages, and may lose them; the device keeps the rules.
 //!
 //! These devices share the host's clock. A driver whose device has its own must convert each `deadline_ns` to a time that
-//! is no later, as `crates/airframe/src/clock_reading.rs` does.
+//! is no later: see docs/reference/drivers.md.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -9,8 +9,8 @@ use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 
 use gerrow::driver::{
-    DiscreteDriver, DiscreteReply, DiscreteRequest, DriverFactory, SensorDriver, SurfaceReport, SurfaceRequest,
-    SurfacesActuation, SurfacesDriver,
+    DiscreteDriver, DiscreteReply, DiscreteRequest, DriverFactory, EffectDeclaration, SensorDriver, SignalLayout, Slot,
+    SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver,
 };
 use gerrow::{Frame, Values};
 use serde::de::DeserializeOwned;
@@ -20,15 +20,21 @@ use serde::{Deserialize, Serialize};
 pub struct SocketDrivers(pub PathBuf);
 
 impl DriverFactory for SocketDrivers {
-    fn open_sensor(&self, _: u32, _: usize) -> io::Result<Box<dyn SensorDriver>> {
-        Ok(Box::new(ConstantSensor))
+    fn open_sensor(&self, _: &Slot, _: usize, signals: &SignalLayout) -> io::Result<Box<dyn SensorDriver>> {
+        let mut sample = signals.create_words();
+        signals.get_signals().iter().for_each(|signal| signal.write_value(&mut sample, 0.0));
+        // Level flight at 20 m/s below the initial airspeed.
+        for (name, value) in [("altitude_m", 3000.0), ("heading_deg", 90.0), ("airspeed_m_s", 130.0)] {
+            signals.find_signal(name)?.write_value(&mut sample, value);
+        }
+        Ok(Box::new(ConstantSensor(sample)))
     }
 
-    fn open_surfaces(&self, _: u32, lane: usize) -> io::Result<Box<dyn SurfacesDriver>> {
+    fn open_surfaces(&self, _: &Slot, lane: usize, _: &SignalLayout) -> io::Result<Box<dyn SurfacesDriver>> {
         Ok(Box::new(LaneDriver { socket: Socket::bind_name(&self.0, &format!("lane:{lane}"))?, lane }))
     }
 
-    fn open_discrete(&self, _: u32, actuator: &str) -> io::Result<Box<dyn DiscreteDriver>> {
+    fn open_discrete(&self, _: &Slot, actuator: &str, _: &[EffectDeclaration]) -> io::Result<Box<dyn DiscreteDriver>> {
         Ok(Box::new(ValveDriver {
             socket: Socket::bind_name(&self.0, actuator)?,
             device: format!("{actuator}.device"),
@@ -36,12 +42,11 @@ impl DriverFactory for SocketDrivers {
     }
 }
 
-/// Level flight at 20 m/s below the initial airspeed.
-struct ConstantSensor;
+struct ConstantSensor(Values);
 
 impl SensorDriver for ConstantSensor {
     fn read_values(&self, _: Frame) -> Option<Values> {
-        Some([3000.0, 90.0, 130.0, 0.0, 0.0, 0.0, 0.0, 0.0].into_iter().collect())
+        Some(self.0.clone())
     }
 }
 
@@ -91,7 +96,7 @@ impl DiscreteDriver for ValveDriver {
     }
 }
 
-/// Sends and receives JSON datagrams, and never blocks.
+/// Sends and receives datagrams, and never blocks. The encoding must keep every bit of a word, which JSON doesn't.
 pub struct Socket {
     socket: UnixDatagram,
     directory: PathBuf,
@@ -107,13 +112,13 @@ impl Socket {
     }
 
     pub fn send_message(&self, name: &str, message: &impl Serialize) {
-        let _ = serde_json::to_vec(message).map(|bytes| self.socket.send_to(&bytes, self.directory.join(name)));
+        let _ = postcard::to_stdvec(message).map(|bytes| self.socket.send_to(&bytes, self.directory.join(name)));
     }
 
     pub fn receive_message<T: DeserializeOwned>(&self) -> Option<T> {
         let mut buffer = [0; 8192];
         let byte_count = self.socket.recv(&mut buffer).ok()?;
-        serde_json::from_slice(&buffer[..byte_count]).ok()
+        postcard::from_bytes(&buffer[..byte_count]).ok()
     }
 }
 

@@ -1,4 +1,4 @@
-//! A program with its own drivers, whose devices keep the contract: a deadline, a fencing token and a durable memory.
+//! A program with its own drivers, whose devices keep the contract: deadlines and a durable memory (docs/reference/drivers.md).
 //!
 //! `firmware` stands for what runs in the devices, and `drivers` reaches it through Unix sockets in the directory `devices`.
 //!

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Follows docs/control-law.md in a temporary directory: builds the example against the git URL of this repository
+# Follows docs/reference/control-law.md in a temporary directory: builds the example against the git URL of this repository
 # (its committed HEAD), then flies it through faults in simulation and on real processes.
 # Set CARGO_TARGET_DIR to keep the compiled dependencies between runs.
 set -euo pipefail

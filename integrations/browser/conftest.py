@@ -34,3 +34,12 @@ def page(get_browser, browser_profile):
     yield page
     page.close()
     assert errors == []
+
+
+@pytest.fixture
+def large_fleet(fleet, page):
+    """The 400 statuses that the page gets in place of the fleet's, for the test to change."""
+    template = fleet.send_request("aircraft")["aircraft"][0]
+    aircraft = [template | {"number": number} for number in range(400)]
+    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": aircraft}))
+    return aircraft

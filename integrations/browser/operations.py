@@ -2,8 +2,6 @@
 
 from playwright.sync_api import Locator, Page, expect
 
-from fleet import Fleet
-
 
 def open_aircraft(page: Page, url: str, aircraft: int = 0) -> None:
     page.goto(f"{url}/#/aircraft/{aircraft}")
@@ -16,6 +14,10 @@ def enter_text(page: Page, label: str, text: str) -> None:
     field.clear()
     field.press_sequentially(text)
     field.press("Enter")
+
+
+def advance_stopped_clock(page: Page, duration_ms: int) -> None:
+    page.evaluate(f"performance.now = (timeMs => () => timeMs)(performance.now() + {duration_ms})")
 
 
 def get_release_button(page: Page) -> Locator:
@@ -41,6 +43,7 @@ def confirm_hazard(page: Page, label: str, aircraft: int, click_count: int = 1) 
     return command_id
 
 
-def add_token(fleet: Fleet, name: str, rights: str) -> str:
-    token_file = str(fleet.data_directory / "tokens.json")
-    return fleet.run_subcommand("token", "add", name, "--rights", rights, "--token-file", token_file).strip()
+def reload_page(page: Page) -> None:
+    """The browser process can acknowledge an input before it learns the resulting URL. A script's reply comes after."""
+    page.evaluate("location.href")
+    page.reload()

@@ -5,7 +5,7 @@ import time
 import pytest
 from playwright.sync_api import expect
 
-from browser.operations import add_token, confirm_release, enter_text, get_release_button, open_aircraft
+from browser.operations import confirm_release, enter_text, get_release_button, open_aircraft
 from fleet import wait_until
 
 in_both_browsers = pytest.mark.parametrize("browser_profile", ["chromium en-US", "firefox de-DE"])
@@ -88,9 +88,7 @@ def test_paused_gateway_marks_the_data_stale_and_the_command_unknown(fleet, page
 
 def test_token_is_requested_and_its_rights_apply(stopped_fleet, page):
     fleet = stopped_fleet
-    token_file = str(fleet.data_directory / "tokens.json")
-    fleet.token = add_token(fleet, "ada", "command")
-    fleet.start_processes()
+    fleet.start_processes(operator=("ada", "command"))
     page.goto(f"{fleet.url}/#/aircraft/0")
     page.get_by_label("Operator token").fill("wrong")
     page.keyboard.press("Enter")
@@ -102,7 +100,7 @@ def test_token_is_requested_and_its_rights_apply(stopped_fleet, page):
     page.get_by_label("Heading (°)").fill("100")
     page.keyboard.press("Enter")
     expect(page.locator("tbody tr", has_text="executed")).to_contain_text("ada")
-    fleet.run_subcommand("token", "revoke", "ada", "--token-file", token_file)
+    fleet.run_subcommand("token", "revoke", "ada", "--data-directory", str(fleet.data_directory))
     expect(page.get_by_role("dialog")).to_contain_text("unknown or revoked")
 
 
@@ -126,23 +124,6 @@ def test_double_click_on_the_confirmation_shows_the_result_and_the_next_dialog_n
     assert fleet.list_executed_ids("actuator:cargo") == [command_id]
 
 
-def test_p3_command_does_not_overtake_an_unanswered_one_for_another_action(fleet, page):
-    blocked_actions = {"set-heading"}
-    page.route(
-        "**/v1/aircraft/0/commands",
-        lambda route: route.abort() if route.request.post_data_json["action"] in blocked_actions else route.continue_(),
-    )
-    open_aircraft(page, fleet.url)
-    enter_text(page, "Heading (°)", "95")
-    get_release_button(page).click()
-    confirm_release(page, 0)
-    expect(page.locator(".submissions .badge")).to_have_text(["sending", "unknown"])
-    blocked_actions.clear()
-    expect(page.locator(".submissions .badge")).to_have_text(["executed", "executed"])
-    positions = {command["action"]: command["position"] for command in fleet.send_request("commands")["commands"]}
-    assert positions == {"set-heading": 1, "release-cargo": 2}
-
-
 def test_confirmation_names_an_execution_by_another_client(fleet, page):
     fleet.send_request("aircraft/0/commands?wait_ms=20000", {"id": "elsewhere", "action": "release-cargo"})
     open_aircraft(page, fleet.url)
@@ -153,8 +134,8 @@ def test_confirmation_names_an_execution_by_another_client(fleet, page):
 @in_both_browsers
 def test_pending_command_is_offered_only_to_the_operator_who_sent_it(stopped_fleet, page):
     fleet = stopped_fleet
-    fleet.token, night_token = add_token(fleet, "day", "hazardous"), add_token(fleet, "night", "hazardous")
-    fleet.start_processes()
+    fleet.start_processes(operator=("day", "hazardous"))
+    night_token = fleet.add_operator("night", "hazardous")
     page.route("**/v1/aircraft/0/commands", lambda route: route.abort())
     page.goto(f"{fleet.url}/#/aircraft/0")
     enter_text(page, "Operator token", fleet.token)

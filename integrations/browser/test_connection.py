@@ -9,31 +9,34 @@ import pytest
 from playwright.sync_api import expect
 from proxy import run_proxy
 
-from browser.operations import add_token, confirm_release, enter_text, get_release_button, open_aircraft
-from fleet import Fleet, wait_until
+from browser.operations import confirm_release, enter_text, get_release_button, open_aircraft
+from fleet import Fleet
 
 
 @pytest.fixture
 def protected_fleet(stopped_fleet):
-    stopped_fleet.token = add_token(stopped_fleet, "day", "hazardous")
-    stopped_fleet.start_processes()
+    stopped_fleet.start_processes(operator=("day", "hazardous"))
     return stopped_fleet
 
 
 @pytest.fixture
-def replicas(tmp_path):
-    """Three hosts that fly one aircraft, each with a replica of its gateway."""
+def replicas(tmp_path, request):
+    """Three hosts that fly one aircraft, each with a replica of its gateway. The parameter is an operator's name."""
+    operator = getattr(request, "param", None)
     prefix = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
     hosts = {f"{prefix}.{index}": Fleet(os.environ["GERROW_BINARY"], tmp_path / str(index), 1) for index in (1, 2, 3)}
     fleet_file = tmp_path / "fleet.toml"
-    fleet_file.write_text(f"version = 2\naircraft = 1\nhosts = {list(hosts)}\n[[gateway]]\nhosts = {list(hosts)}\n")
+    settings = f"version = 2\naircraft = 1\nrequire_tokens = {'true' if operator else 'false'}"
+    fleet_file.write_text(f"{settings}\nhosts = {list(hosts)}\n[[gateway]]\nhosts = {list(hosts)}\n")
     hosts[f"{prefix}.1"].run_subcommand("keygen", str(fleet_file), "--output-directory", str(tmp_path / "keys"))
     try:
         for name, host in hosts.items():
             host.url = f"http://{name}:8080"
             command = [host.binary, "host", fleet_file, "--name", name, "--data-directory", host.data_directory]
             host.supervisor = subprocess.Popen([*command, "--key-file", tmp_path / "keys" / f"{name}.keys"])
+        token = operator and hosts[f"{prefix}.1"].add_operator(operator, "hazardous")
         for host in hosts.values():
+            host.token = token
             host.wait_until_flying()
         yield list(hosts.values())
     finally:
@@ -42,7 +45,7 @@ def replicas(tmp_path):
 
 
 @pytest.mark.parametrize("clock_error_s", [-3600, 3600])
-def test_issue_time_is_the_gateways_and_only_the_first_attempt_calls_the_id_new(fleet, page, clock_error_s):
+def test_issue_time_is_the_gateways_and_every_attempt_has_the_same_body(fleet, page, clock_error_s):
     bodies = []
 
     def drop_first_request(route):
@@ -56,7 +59,7 @@ def test_issue_time_is_the_gateways_and_only_the_first_attempt_calls_the_id_new(
     enter_text(page, "Heading (°)", "95")
     expect(page.locator(".submissions .badge")).to_have_text("executed")
     assert start_ms <= bodies[0]["issued_at_ms"] <= time.time() * 1000
-    assert bodies == [bodies[0] | {"is_new_id": True}, bodies[0] | {"is_new_id": False}]
+    assert bodies == [bodies[0]] * 2
 
 
 def test_issue_time_ignores_a_replica_without_the_common_clock(fleet, page):
@@ -124,10 +127,9 @@ def test_six_windows_leave_a_connection_for_a_command(fleet, get_browser):
         expect(pages[0].locator(".submissions .badge")).to_have_text("executed")
 
 
+@pytest.mark.parametrize("replicas", ["day"], indirect=True)
 def test_outcomes_outlast_a_sign_in_while_the_replica_that_served_the_page_is_paused(replicas, page):
-    token = add_token(replicas[0], "day", "hazardous")
-    for replica in replicas:
-        wait_until((replica.data_directory / "tokens.json").exists, "the replicated token file")
+    token = replicas[0].token
     page.route("**/v1/aircraft/0/commands", lambda route: route.abort())
     page.goto(f"{replicas[0].url}/#/aircraft/0")
     enter_text(page, "Operator token", token)

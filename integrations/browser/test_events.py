@@ -7,6 +7,7 @@ import signal
 import pytest
 from playwright.sync_api import expect
 
+from browser.operations import reload_page
 from fleet import wait_until
 
 
@@ -28,21 +29,25 @@ def test_past_restart_and_safe_state_are_found_after_a_gateway_restart(fleet, pa
 
     expect(page.locator("#alerts.unacknowledged")).to_contain_text("now ended: safe state")
     page.get_by_role("link", name="Events").click()
-    expect(page.locator("tr[data-kind=restarted]", has_text="the gateway started again")).to_have_count(1)
+    gateway_row = page.locator("tr[data-kind=restarted]", has_text="the gateway started again")
+    expect(gateway_row.locator(".aircraft")).to_have_text("Gateway")
+    page.get_by_role("textbox", name="Aircraft").fill("0")
+    expect(gateway_row).to_have_count(0)
     page.get_by_role("textbox", name="Aircraft").fill("1")
     expect(page.locator("tr[data-kind=restarted]", has_text="the gateway")).to_have_count(0)
     expect(page.locator("tr[data-kind=restarted]")).to_contain_text("sensor:2 started again")
     page.screenshot(path=tmp_path / "events.png")
     page.get_by_role("combobox", name="Event").select_option("safe_state_entered")
-    page.reload()
+    reload_page(page)
     row = page.locator("tbody tr", has_text="fewer than two healthy channels (channel:0, channel:2 silent)")
     expect(row.locator(".cause")).to_be_in_viewport(ratio=1)
     expect(page.locator("tr[data-kind=restarted]")).to_have_count(0)
 
     time_text = row.locator(".time").inner_text()
     row.get_by_role("link", name=time_text).click()
-    page.reload()
+    reload_page(page)
     expect(page.locator("h1")).to_contain_text(time_text)
+    expect(page.locator("h1 .badge")).to_have_text("safe state")
     plot = page.locator("[data-field=heading_deg]")
     expect(plot).to_contain_text("setpoint 130°")
     expect(plot.locator(".measured")).to_have_attribute("d", re.compile("(L.*){3}"))

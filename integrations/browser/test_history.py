@@ -6,6 +6,8 @@ import time
 import pytest
 from playwright.sync_api import expect
 
+from browser.operations import reload_page
+
 in_both_browsers = pytest.mark.parametrize("browser_profile", ["chromium de-DE", "firefox de-DE"])
 
 
@@ -60,7 +62,7 @@ def test_cancellation_without_an_operator_is_not_attributed_to_the_gateway(fleet
 
 def test_history_of_a_recovering_gateway_is_shown_at_once_with_a_notice(fleet, page):
     fleet.send_request("aircraft/0/commands?wait_ms=20000", {"id": "drop", "action": "release-cargo"})
-    history = fleet.send_request("commands") | {"is_recovering": True}
+    history = fleet.send_request("commands") | {"incomplete_aircraft": [0]}
 
     def answer_without_wait(route):
         route.fulfill(json=history) if route.request.headers.get("prefer") == "wait=0" else route.abort()
@@ -147,3 +149,12 @@ def test_invalid_filter_in_the_url_names_the_expected_values(fleet, page):
     }.items():
         page.goto(f"{fleet.url}/#/{route}")
         expect(page.locator("main .alert.warning")).to_contain_text(expected)
+
+
+def test_search_finds_an_id_that_starts_with_a_space(fleet, page):
+    for command_id in (" indented", "other"):
+        send_heading(fleet, command_id, 0)
+    page.goto(f"{fleet.url}/#/commands")
+    page.get_by_label("ID starts with").fill(" indented")
+    reload_page(page)
+    expect(page.locator("tbody tr")).to_have_attribute("data-id", " indented")

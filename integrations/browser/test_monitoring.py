@@ -8,7 +8,7 @@ import time
 import pytest
 from playwright.sync_api import expect
 
-from browser.operations import enter_text, get_release_button, open_aircraft
+from browser.operations import enter_text, get_release_button, open_aircraft, reload_page
 
 CRITICAL_STATUS = {
     "mode": "safe_state",
@@ -18,17 +18,8 @@ CRITICAL_STATUS = {
 
 
 def raise_alert(aircraft):
-    alert = {"aircraft": aircraft["number"], "time_unix_us": 0, "end_time_unix_us": None}
+    alert = {"aircraft": aircraft["number"], "mode": "safe_state", "time_unix_us": 0, "end_time_unix_us": None}
     aircraft |= CRITICAL_STATUS | {"unacknowledged_alert": alert | {"reasons": CRITICAL_STATUS["alert_reasons"]}}
-
-
-@pytest.fixture
-def large_fleet(fleet, page):
-    """The 400 statuses that the page gets in place of the fleet's, for the test to change."""
-    template = fleet.send_request("aircraft")["aircraft"][0]
-    aircraft = [template | {"number": number} for number in range(400)]
-    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": aircraft}))
-    return aircraft
 
 
 def test_killed_channel_is_shown_first(fleet, page):
@@ -117,7 +108,7 @@ def test_critical_alert_stays_on_every_view_until_it_is_acknowledged(fleet, page
     assert get_release_button(page).bounding_box() == position
     fleet.wait_until_flying()
     page.get_by_role("link", name="Commands").click()
-    page.reload()
+    reload_page(page)
     expect(page.locator("#alerts")).to_contain_text("now ended: safe state")
     expect(page).to_have_title("(1) Gerrow")
     page.get_by_role("button", name="Acknowledge aircraft 1").click()
@@ -228,3 +219,36 @@ def test_alert_that_has_ended_does_not_hide_a_live_one(fleet, large_fleet, page)
     expect(page.locator("#alerts li")).to_contain_text("now ended")
     raise_alert(large_fleet[7])
     expect(page.locator("#alerts li")).to_contain_text("Aircraft 7")
+
+
+def test_acknowledged_fault_stays_critical_across_a_restart_of_the_gateway(fleet, page):
+    page.goto(fleet.url)
+    with fleet.pause_processes(1, "actuator:fuel"):
+        page.get_by_role("button", name="Acknowledge aircraft 1").click()
+        expect(page.locator("#alerts li")).to_have_text("Still critical: aircraft 1")
+        os.kill(fleet.get_gateway_pid(), signal.SIGKILL)
+        for _ in range(100):
+            assert "No critical alert" not in page.locator("#alerts").inner_text()
+            assert page.locator(".counters strong").nth(1).inner_text() != "0"
+            page.wait_for_timeout(50)
+
+
+def test_aircraft_view_shows_the_non_repeatable_commands_that_are_in_effect(fleet, page):
+    open_aircraft(page, fleet.url)
+    expect(page.locator(".effects")).to_contain_text("no non-repeatable command")
+    for action, expected_labels in (
+        ("cut-fuel-valve", ["Cut fuel valve"]),
+        ("release-cargo", ["Release cargo", "Cut fuel valve"]),
+        ("restart-engine", ["Release cargo", "Restart engine"]),
+    ):
+        fleet.send_request("aircraft/0/commands", {"id": action, "action": action})
+        expect(page.locator(".effects .chip")).to_have_text(expected_labels)
+
+
+def test_selection_outlasts_a_visit_to_another_view(fleet, page):
+    page.goto(fleet.url)
+    page.get_by_label("Select aircraft 1").check()
+    page.get_by_role("link", name="Aircraft 0").click()
+    expect(page.locator("h1")).to_contain_text("Aircraft 0")
+    page.go_back()
+    expect(page.get_by_label("Select aircraft 1")).to_be_checked()

@@ -1,11 +1,11 @@
-"""Retries, and the order of a tab's commands, against scripted replies in place of the gateway's."""
+"""Retries and successors, against scripted replies in place of the gateway's."""
 
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from playwright.sync_api import expect
 
-from browser.operations import confirm_hazard, enter_text, open_aircraft, send_hazard
+from browser.operations import advance_stopped_clock, confirm_hazard, enter_text, open_aircraft, send_hazard
 from fleet import wait_until
 
 RELEASE, CUT, RESTART = "Release cargo", "Cut fuel valve", "Restart engine"
@@ -72,10 +72,6 @@ def gateway(fleet, page):
     page.unroute_all(behavior="ignoreErrors")
 
 
-def advance_stopped_clock(page, duration_ms):
-    page.evaluate(f"performance.now = (timeMs => () => timeMs)(performance.now() + {duration_ms})")
-
-
 def get_badges(page):
     return page.locator(".submissions .badge")
 
@@ -122,28 +118,6 @@ def test_p3_press_after_the_inverse_action_is_a_new_command(gateway, page):
     assert list(gateway.commands) == command_ids
 
 
-def test_p3_unanswered_command_keeps_its_position_across_a_reload(gateway, page):
-    gateway.unanswered_actions.add("cut-fuel-valve")
-    send_hazard(page, CUT)
-    page.reload()
-    send_hazard(page, RESTART)
-    gateway.unanswered_actions.clear()
-    gateway.wait_for_commands(2)
-    assert gateway.list_actions() == ["cut-fuel-valve", "restart-engine"]
-
-
-def test_p3_setpoint_before_a_release_is_not_given_up_for_one_after_it(gateway, page):
-    gateway.unanswered_actions |= {"set-altitude", "release-cargo"}
-    enter_text(page, "Altitude (m)", "2500")
-    send_hazard(page, RELEASE)
-    enter_text(page, "Altitude (m)", "3200")
-    for _ in range(2):
-        page.wait_for_event("requestfailed", lambda request: request.method == "POST")
-    gateway.unanswered_actions.clear()
-    gateway.wait_for_commands(3)
-    assert [command.get("value") for command in gateway.commands.values()] == [2500, None, 3200]
-
-
 @pytest.mark.parametrize("is_cancelled_first", [True, False])
 def test_cancellation_withdraws_only_the_confirmations_before_it(gateway, page, is_cancelled_first):
     first_id = page.locator("#next-id").inner_text()
@@ -177,13 +151,12 @@ def test_retried_release_does_not_hold_a_fuel_cut(gateway, page, is_answered):
     assert gateway.list_actions() == ["release-cargo", "cut-fuel-valve"]
 
 
-def test_retry_that_expires_in_the_queue_does_not_stay_sending(gateway, page):
+def test_retry_that_expires_without_a_reply_does_not_stay_sending(gateway, page):
     gateway.unanswered_actions |= {"cut-fuel-valve", "set-heading"}
     send_hazard(page, CUT)
     gateway.advance_clock(11_000)
     enter_text(page, "Heading (°)", "95")
     send_hazard(page, CUT)
-    expect(get_badges(page).last).to_have_text("sending")
     gateway.advance_clock(11_000)
     expect(get_badges(page)).to_have_text(["unknown", "unknown"])
 
@@ -193,17 +166,6 @@ def test_change_from_an_open_setpoint_is_confirmed(gateway, page):
     enter_text(page, "Altitude (m)", "3900")
     enter_text(page, "Altitude (m)", "2100")
     expect(page.get_by_role("dialog")).to_contain_text("−1800 m from your earlier setpoint of 3900 m")
-
-
-def test_p3_dismissed_command_keeps_its_position(gateway, page):
-    gateway.unanswered_actions.add("cut-fuel-valve")
-    send_hazard(page, CUT)
-    page.get_by_role("button", name="Dismiss").click()
-    expect(get_badges(page)).to_have_count(0)
-    send_hazard(page, RESTART)
-    gateway.unanswered_actions.clear()
-    gateway.wait_for_commands(2)
-    assert gateway.list_actions() == ["cut-fuel-valve", "restart-engine"]
 
 
 def test_fuel_cut_does_not_wait_for_a_setpoint_to_the_whole_fleet(fleet, page):
@@ -224,13 +186,12 @@ def test_fuel_cut_does_not_wait_for_a_setpoint_to_the_whole_fleet(fleet, page):
     page.locator("main").get_by_role("button", name=CUT).click()
     confirm_hazard(page, CUT, 1)
 
-    answered_count = 0
-    while not any(route.request.post_data_json["action"] == "cut-fuel-valve" for route in held_routes):
-        route = held_routes[answered_count]
-        route.fulfill(json=route.request.post_data_json | {"state": "executed", "reason": None})
-        answered_count += 1
-        wait_until(lambda: page.wait_for_timeout(20) or len(held_routes) >= answered_count + 3, "3 requests")  # noqa: B023
-    assert answered_count <= 6
+    def list_actions():
+        page.wait_for_timeout(20)
+        return [route.request.post_data_json["action"] for route in held_routes if "/1/" in route.request.url]
+
+    wait_until(lambda: "cut-fuel-valve" in list_actions(), "the fuel cut, before any reply")
+    assert list_actions() == ["set-heading", "cut-fuel-valve"]
     page.unroute_all(behavior="ignoreErrors")
 
 
@@ -254,7 +215,7 @@ def test_fuel_cut_does_not_wait_for_unanswered_requests_of_other_aircraft(fleet,
     page.unroute_all(behavior="ignoreErrors")
 
 
-def test_p3_later_setpoint_waits_for_the_successor_of_a_retried_fuel_cut(gateway, page):
+def test_later_setpoint_does_not_drop_the_successor_of_a_retried_fuel_cut(gateway, page):
     first_id = page.locator("#next-id").inner_text()
     gateway.states[first_id] = "queued"
     send_hazard(page, CUT)
@@ -263,17 +224,10 @@ def test_p3_later_setpoint_waits_for_the_successor_of_a_retried_fuel_cut(gateway
     page.wait_for_event("response", lambda response: "/v1/command?" in response.url)
     gateway.states[first_id] = "refused"
     gateway.wait_for_commands(3)
-    assert gateway.list_actions() == ["cut-fuel-valve", "cut-fuel-valve", "set-heading"]
+    assert gateway.list_actions() == ["cut-fuel-valve", "set-heading", "cut-fuel-valve"]
 
 
-def test_retried_fuel_cut_holds_no_command_while_its_actuator_is_down(gateway, page):
-    def report_silent_valve(route):
-        status = route.fetch().json()
-        for process in status["processes"]:
-            process["health"] = "silent" if process["name"] == "actuator:fuel" else process["health"]
-        route.fulfill(json=status)
-
-    page.route("**/v1/aircraft/0", report_silent_valve)
+def test_retried_fuel_cut_holds_no_command(gateway, page):
     gateway.states["cut-fuel-valve"] = "sent"
     send_hazard(page, CUT)
     expect(get_badges(page)).to_have_text("sent")
@@ -286,30 +240,15 @@ def test_retried_fuel_cut_holds_no_command_while_its_actuator_is_down(gateway, p
 
 def test_confirmation_follows_a_successor_that_was_refused_while_its_dialog_was_open(gateway, page):
     first_id = page.locator("#next-id").inner_text()
-    gateway.states |= {first_id: "queued", f"{first_id}-2": "refused"}
+    gateway.states |= {first_id: "queued", "cut-fuel-valve": "refused"}
     send_hazard(page, CUT)
     send_hazard(page, CUT)
     page.locator("main").get_by_role("button", name=CUT).click()
     gateway.states[first_id] = "refused"
     expect(get_badges(page)).to_have_text(["refused", "refused"])
+    gateway.states = dict.fromkeys(gateway.commands, "refused")
     confirm_hazard(page, CUT, 0)
     expect(get_badges(page)).to_have_text(["executed", "refused", "refused"])
-
-
-@pytest.mark.parametrize(
-    ("state", "expected_badges"),
-    [("refused", ["executed", "refused", "refused"]), ("executed", ["executed", "refused"])],
-)
-def test_confirmation_retries_an_earlier_successor_from_a_duplicate_of_the_tab(gateway, page, state, expected_badges):
-    first_id = page.locator("#next-id").inner_text()
-    successor_id, stages = f"{first_id}-2", [{"state": state, "time_unix_us": 1}]
-    gateway.states |= {first_id: "queued", successor_id: state}
-    gateway.commands[successor_id] = {"id": successor_id, "action": "cut-fuel-valve", "stages": stages}
-    send_hazard(page, CUT)
-    page.locator("main").get_by_role("button", name=CUT).click()
-    gateway.states[first_id] = "refused"
-    confirm_hazard(page, CUT, 0)
-    expect(get_badges(page)).to_have_text(expected_badges)
 
 
 def test_p3_copy_of_a_tab_sends_no_successor_by_itself(gateway, page):
@@ -381,20 +320,6 @@ def test_p2_retry_of_a_rejected_attempt_shows_its_execution(gateway, page, is_co
     assert gateway.list_actions() == ["release-cargo"]
 
 
-def test_rejection_of_a_repeated_attempt_lets_no_command_overtake_the_first(gateway, page):
-    late_body = {"error": "the body did not arrive within 2s"}
-    page.route("**/v1/aircraft/0/commands", lambda route: route.fulfill(status=400, json=late_body), times=1)
-    held_routes = []
-    page.evaluate("AbortSignal.timeout = () => undefined")
-    page.route("**/v1/aircraft/0/commands", lambda route: held_routes.append(route), times=1)
-    gateway.stop_clock()
-    send_hazard(page, RESTART)
-    send_hazard(page, CUT)
-    held_routes[0].abort()
-    gateway.wait_for_commands(1)
-    assert gateway.list_actions()[0] == "restart-engine"
-
-
 def test_p2_rejected_command_shows_its_execution_by_a_duplicate_of_the_tab(gateway, page):
     page.route("**/v1/aircraft/0/commands", lambda route: route.fulfill(status=429, json={"error": "full"}), times=1)
     command_id = send_hazard(page, RELEASE)
@@ -442,46 +367,6 @@ def test_setpoint_to_many_aircraft_is_not_stored_for_each_reply(fleet, page):
     page.reload()
     expect(page.locator(".summaries")).to_contain_text("100 executed")
     page.unroute_all(behavior="ignoreErrors")
-
-
-def test_unanswered_command_holds_every_later_one_but_a_fuel_cut(gateway, page):
-    gateway.unanswered_actions.add("release-cargo")
-    gateway.stop_clock()
-    for label in (RELEASE, CUT, RESTART):
-        send_hazard(page, label)
-    advance_stopped_clock(page, 2000)
-    gateway.wait_for_commands(1)
-    gateway.unanswered_actions.clear()
-    gateway.wait_for_commands(3)
-    assert gateway.list_actions() == ["cut-fuel-valve", "release-cargo", "restart-engine"]
-
-
-def test_p3_gateway_refuses_the_command_that_a_fuel_cut_has_overtaken(fleet, page):
-    def drop_restart(route):
-        route.abort() if route.request.post_data_json["action"] == "restart-engine" else route.fallback()
-
-    open_aircraft(page, fleet.url)
-    page.route("**/v1/aircraft/0/commands", drop_restart)
-    with page.expect_request("**/v1/aircraft/0/commands") as first_attempt:
-        send_hazard(page, RESTART)
-    send_hazard(page, CUT)
-    expect(get_badges(page).first).to_have_text("executed")
-    body = first_attempt.value.post_data_json | {"ttl_ms": 120_000}
-    command = fleet.send_request("aircraft/0/commands?wait_ms=10000", body)
-    assert "issued later" in str(command["reason"])
-    expect(get_badges(page)).to_have_text(["executed", "refused"])
-
-
-@pytest.mark.xfail(reason="bug 321", strict=True, raises=AssertionError)
-def test_unanswered_release_holds_a_setpoint_for_at_most_2_s(gateway, page):
-    gateway.unanswered_actions.add("release-cargo")
-    gateway.stop_clock()
-    send_hazard(page, RELEASE)
-    enter_text(page, "Heading (°)", "95")
-    advance_stopped_clock(page, 2000)
-    for _ in range(8):
-        page.wait_for_event("requestfailed", lambda request: request.method == "POST")
-    assert gateway.list_actions() == ["set-heading"]
 
 
 @pytest.mark.parametrize(("reply_delay_ms", "expected_unexpired_count"), [(4000, 15), (11_000, 3)])
@@ -539,9 +424,17 @@ def test_reload_extends_only_setpoints_without_an_attempt(fleet, gateway, page, 
             advance_stopped_clock(page, routes[0].request.post_data_json["issued_at_ms"] + 7000 - now_ms)
         for route in [routes.pop() for _ in range(3)]:
             body = route.request.post_data_json
-            assert not body["is_new_id"]
             if body["ttl_ms"] > 10_000:
                 extended_ids.add(body["id"])
             route.fulfill(json=body | {"state": "executed", "reason": None})
     assert not extended_ids & sent_ids
     assert len(extended_ids) == (0 if is_duplicate else 9)
+
+
+def test_command_that_the_gateway_has_given_up_is_not_said_to_have_perhaps_executed(fleet, page):
+    outcome = {"state": "unknown", "reason": "not executed: its time to live ended", "stages": []}
+    for pattern in ("**/v1/aircraft/0/commands", "**/v1/command?*"):
+        page.route(pattern, lambda route: route.fulfill(json=outcome))
+    open_aircraft(page, fleet.url)
+    send_hazard(page, RELEASE)
+    expect(page.locator(".submissions p")).to_have_text(f"Awaiting the aircraft's confirmation: {outcome['reason']}.")

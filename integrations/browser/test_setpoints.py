@@ -146,7 +146,7 @@ def test_refusal_in_a_group_stays_until_it_is_dismissed(fleet, page):
     expect(page.locator(".summaries")).to_contain_text("set-altitude 3900 m: 1 executed, 1 refused")
     enter_text(page, "Heading (°)", "95")
     page.get_by_role("button", name="Send", exact=True).click()
-    expected = ["set-heading 95°: 2 executed", "set-altitude 3900 m: 1 refused"]
+    expected = ["set-heading 95°: 2 executed", "set-altitude 3900 m: 1 executed, 1 refused"]
     expect(page.locator(".summaries p")).to_contain_text(expected)
 
     page.reload()

@@ -11,6 +11,33 @@ tests:
         eval_time: 5s
         exp_samples: [{ labels: '{alertname="AircraftCritical"}', value: 1 }]
       - { expr: *firing, eval_time: 10s, exp_samples: [] }
+  - name: what several replicas report fires once
+    interval: 5s
+    input_series:
+      - { series: 'gerrow_aircraft_alert_level{aircraft="0",instance="g0"}', values: 2x5 }
+      - { series: 'gerrow_aircraft_alert_level{aircraft="0",instance="g1"}', values: 2x5 }
+      - { series: 'gerrow_aircraft_alert_level{aircraft="1",instance="g0"}', values: 2x5 }
+      - { series: 'gerrow_aircraft_alert_level{aircraft="1",instance="g1"}', values: 2x5 }
+      - { series: 'gerrow_aircraft_alert_level{aircraft="2",instance="g0"}', values: 1x5 }
+      - { series: 'gerrow_aircraft_alert_level{aircraft="2",instance="g1"}', values: 1x5 }
+      - { series: 'gerrow_aircraft_missed_frames_total{aircraft="0",instance="g0"}', values: 0+50x5 }
+      - { series: 'gerrow_aircraft_missed_frames_total{aircraft="0",instance="g1"}', values: 0+50x5 }
+      - { series: 'gerrow_commands_total{state="lost",instance="g0"}', values: 0+1x5 }
+      - { series: 'gerrow_commands_total{state="lost",instance="g1"}', values: 0+1x5 }
+      - { series: 'gerrow_commands_total{state="failed",instance="g0"}', values: 0+1x5 }
+      - { series: 'gerrow_commands_total{state="failed",instance="g1"}', values: 0+1x5 }
+      - { series: 'gerrow_restored_setpoints_total{instance="g0"}', values: 0+1x5 }
+      - { series: 'gerrow_restored_setpoints_total{instance="g1"}', values: 0+1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20s
+        exp_samples:
+          - { labels: '{alertname="AircraftCritical"}', value: 2 }
+          - { labels: '{alertname="AircraftRedundancyLost"}', value: 1 }
+          - { labels: '{alertname="AircraftMissingFrames"}', value: 1 }
+          - { labels: '{alertname="CommandLostOrUnknown"}', value: 1 }
+          - { labels: '{alertname="CommandFailed"}', value: 1 }
+          - { labels: '{alertname="SetpointRestored"}', value: 1 }
   - name: a warning must last
     interval: 5s
     input_series:

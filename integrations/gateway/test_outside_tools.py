@@ -24,20 +24,22 @@ def test_alert_rules_use_only_metrics_that_the_gateway_has(fleet: Fleet) -> None
     assert set(re.findall(r"gerrow_\w+", rules)) <= exposed_names
 
 
-def test_api_conforms_to_its_description(fleet: Fleet, tmp_path: Path) -> None:
+def test_api_conforms_to_its_description(stopped_fleet: Fleet, tmp_path: Path) -> None:
+    fleet = stopped_fleet
+    fleet.start_processes("--tail-numbers", "N412GF")
     command = ["schemathesis", "run", f"{fleet.url}/openapi.json", "--checks", "all", "--seed", "1"]
     # The event stream never ends.
     command += ["--max-examples", "30", "--exclude-path", "/v1/events"]
     hooks = {"SCHEMATHESIS_HOOKS": str(DIRECTORY / "schemathesis_hooks.py"), "NO_PROXY": "127.0.0.1"}
-    subprocess.run(command, cwd=tmp_path, env=os.environ | hooks, check=True)
+    # A change may retire the aircraft that the other requests need.
+    for selection in ("--exclude-path", "--include-path"):
+        subprocess.run([*command, selection, "/v1/fleet/changes"], cwd=tmp_path, env=os.environ | hooks, check=True)
 
 
 def test_command_line_and_events_work_through_a_tls_proxy(stopped_fleet: Fleet, tmp_path: Path) -> None:
     fleet, certificate = stopped_fleet, str(tmp_path / "proxy/certificate.pem")
-    token_file = str(fleet.data_directory / "tokens.json")
-    token = fleet.run_subcommand("token", "add", "ada", "--rights", "hazardous", "--token-file", token_file).strip()
-    fleet.token = token
-    fleet.start_processes()
+    fleet.start_processes(operator=("ada", "hazardous"))
+    token = str(fleet.token)
 
     def run_uplink(url: str, *arguments: str, **environment: str) -> subprocess.CompletedProcess[str]:
         command = [fleet.binary, "uplink", "0", "release-cargo", "--yes", "--gateway", url, "--token", token]

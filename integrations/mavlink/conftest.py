@@ -43,6 +43,12 @@ class LossyRelay:
 
 
 @pytest.fixture
+def fleet(stopped_fleet):
+    stopped_fleet.start_processes("--mavlink-unsigned-setpoints")
+    return stopped_fleet
+
+
+@pytest.fixture
 def relay(fleet):
     """A relay to aircraft 0."""
     relay = LossyRelay(fleet.mavlink_base_port)

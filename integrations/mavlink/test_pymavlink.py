@@ -17,7 +17,6 @@ TEMPORARILY_REJECTED = mavlink.MAV_RESULT_TEMPORARILY_REJECTED
 RELEASE_CARGO = (mavlink.MAV_CMD_DO_GRIPPER, 1, mavlink.GRIPPER_ACTION_RELEASE)
 CUT_FUEL, RESTART_ENGINE = (mavlink.MAV_CMD_USER_1, 1), (mavlink.MAV_CMD_DO_ENGINE_CONTROL, 1)
 CHANGE_ALTITUDE = mavlink.MAV_CMD_DO_CHANGE_ALTITUDE
-REARM_COMMAND = mavlink.MAV_CMD_USER_2
 COMMAND_OF_ANOTHER_DIALECT = 42007
 SILENCE_S = 1.0
 
@@ -56,6 +55,12 @@ def send_int(client, command, *parameters):
     return receive_result(client)
 
 
+def add_ticket(client, command):
+    """Returns `command` with the last ticket that `client` has received for it."""
+    name = {RELEASE_CARGO: "TKT_CARGO", CUT_FUEL: "TKT_FUEL", RESTART_ENGINE: "TKT_ENGINE"}[command]
+    return (*(command + (0,) * 6)[:7], client.messages[f"NAMED_VALUE_INT[{name}]"].value)
+
+
 def restart_gateway(fleet):
     os.kill(fleet.get_gateway_pid(), signal.SIGKILL)
     fleet.wait_until_flying()
@@ -82,8 +87,8 @@ def test_each_action_executes_with_one_final_acknowledgement(fleet, connect_clie
         (mavlink.MAV_CMD_CONDITION_YAW, 120),
         (mavlink.MAV_CMD_DO_CHANGE_SPEED, mavlink.SPEED_TYPE_AIRSPEED, 140),
         RELEASE_CARGO,
-        (mavlink.MAV_CMD_USER_1, 1),
-        (mavlink.MAV_CMD_DO_ENGINE_CONTROL, 1),
+        RESTART_ENGINE,
+        CUT_FUEL,
     ]:
         assert send_command(client, *command) == ACCEPTED
     assert receive_result(client, SILENCE_S) is None
@@ -100,7 +105,8 @@ def test_zeroed_and_invalid_parameters_submit_nothing(fleet, connect_client):
         (mavlink.MAV_CMD_DO_GRIPPER,),
         (mavlink.MAV_CMD_DO_ENGINE_CONTROL,),
         (mavlink.MAV_CMD_USER_1,),
-        (REARM_COMMAND,),
+        (mavlink.MAV_CMD_USER_2, 1, 2),
+        (*CUT_FUEL, 0, 0, 0, 0, 0, 0.5),
         (CHANGE_ALTITUDE,),
         (mavlink.MAV_CMD_DO_REPOSITION,),
         (mavlink.MAV_CMD_CONDITION_YAW,),
@@ -144,17 +150,18 @@ def test_p2_cargo_is_released_once_when_acknowledgements_are_dropped(fleet, rela
     assert fleet.list_executed_ids("actuator:cargo") == ["mavlink-0-release-cargo-1"]
 
 
-def test_p2_rearm_permits_one_more_release_and_survives_a_restart(fleet, connect_client):
+@pytest.mark.parametrize("send_command", [send_long, send_int])
+def test_p2_ticket_permits_one_more_release_and_keeps_its_result_across_a_restart(fleet, connect_client, send_command):
     client = connect_client(fleet.mavlink_base_port)
-    assert send_long(client, REARM_COMMAND, 1, 2) == DENIED
-    assert send_long(client, *RELEASE_CARGO) == ACCEPTED
-    assert send_long(client, REARM_COMMAND, 1, 3) == DENIED
-    assert [send_long(client, REARM_COMMAND, 1, 2) for _ in range(2)] == [ACCEPTED] * 2
+    assert send_command(client, *RELEASE_CARGO) == ACCEPTED
+    second_release = add_ticket(client, RELEASE_CARGO)
+    assert [send_command(client, *second_release) for _ in range(2)] == [ACCEPTED] * 2
+    assert client.messages["COMMAND_ACK"].result_param2 == second_release[-1]
+    unused_release = add_ticket(client, RELEASE_CARGO)
     restart_gateway(fleet)
-    assert send_long(client, *RELEASE_CARGO) == ACCEPTED
-    assert send_long(client, REARM_COMMAND, 1, 2) == DENIED
-    assert send_long(client, *RELEASE_CARGO) == ACCEPTED
-    assert fleet.list_executed_ids("actuator:cargo") == ["mavlink-0-release-cargo-1", "mavlink-0-release-cargo-2"]
+    assert send_long(client, *unused_release, timeout_s=SILENCE_S) is None
+    assert [send_command(client, *second_release), send_command(client, *RELEASE_CARGO)] == [ACCEPTED, DENIED]
+    assert len(fleet.list_executed_ids("actuator:cargo")) == 2
 
 
 def test_p2_gap_leaves_an_action_unacknowledged_until_it_is_waived_and_blocks_no_setpoint(fleet, connect_client):
@@ -168,16 +175,15 @@ def test_p2_gap_leaves_an_action_unacknowledged_until_it_is_waived_and_blocks_no
     assert send_long(client, *RELEASE_CARGO) == ACCEPTED
 
 
-def test_p5_refusal_is_replayed_until_the_action_is_rearmed(fleet, connect_client):
+def test_p5_refusal_is_replayed_and_a_ticket_tries_again(fleet, connect_client):
     client = connect_client(fleet.mavlink_base_port)
     with fleet.pause_processes(0, "channel:0", "channel:1"):
         wait_until(lambda: fleet.send_request("aircraft/0")["healthy_channel_count"] == 1, "one healthy channel")
         assert send_long(client, *RELEASE_CARGO) == FAILED
     fleet.wait_until_flying()
     assert send_long(client, *RELEASE_CARGO) == FAILED
-    assert send_long(client, REARM_COMMAND, 1, 2) == ACCEPTED
-    assert send_long(client, *RELEASE_CARGO) == ACCEPTED
-    assert fleet.list_executed_ids("actuator:cargo") == ["mavlink-0-release-cargo-2"]
+    assert send_long(client, *add_ticket(client, RELEASE_CARGO)) == ACCEPTED
+    assert len(fleet.list_executed_ids("actuator:cargo")) == 1
 
 
 def test_signing_rejects_unsigned_misdirected_and_replayed_commands(stopped_fleet, connect_client, tmp_path):
@@ -215,15 +221,18 @@ def test_one_message_on_two_links_commands_only_its_target(fleet, connect_client
 
 def test_repeat_is_denied_once_the_action_is_undone_or_comes_from_another_client(fleet, connect_client):
     client = connect_client(fleet.mavlink_base_port)
-    assert [send_long(client, *command) for command in (CUT_FUEL, CUT_FUEL, RESTART_ENGINE)] == [ACCEPTED] * 3
-    assert send_long(client, *CUT_FUEL) == DENIED
-    assert send_long(connect_client(fleet.mavlink_base_port, source_system=254), *RESTART_ENGINE) == DENIED
-    assert send_long(client, *RESTART_ENGINE) == ACCEPTED
+    assert [send_long(client, *command) for command in (CUT_FUEL, CUT_FUEL, RESTART_ENGINE)] == [
+        ACCEPTED,
+        ACCEPTED,
+        DENIED,
+    ]
+    restart = add_ticket(client, RESTART_ENGINE)
+    assert [send_long(client, *restart), send_long(client, *CUT_FUEL)] == [ACCEPTED, DENIED]
+    assert send_long(connect_client(fleet.mavlink_base_port, source_system=254), *restart) == DENIED
+    assert send_long(client, *restart) == ACCEPTED
     fleet.send_request("aircraft/0/commands?wait_ms=15000", {"id": "cut", "action": "cut-fuel-valve"})
-    assert send_long(client, *RESTART_ENGINE) == DENIED
-    assert [send_long(client, REARM_COMMAND, 3, 2), send_long(client, *CUT_FUEL)] == [ACCEPTED] * 2
-    expected_ids = ["mavlink-0-cut-fuel-valve-1", "cut", "mavlink-0-cut-fuel-valve-2"]
-    assert fleet.list_executed_ids("actuator:fuel") == expected_ids
+    assert [send_long(client, *restart), send_long(client, *add_ticket(client, CUT_FUEL))] == [DENIED, ACCEPTED]
+    assert [len(fleet.list_executed_ids(f"actuator:{name}")) for name in ("fuel", "engine")] == [3, 1]
 
 
 def test_acknowledgements_keep_the_order_and_a_retransmission_changes_nothing(fleet, connect_client):
@@ -282,9 +291,9 @@ def start_with_signing(fleet, tmp_path):
     return hashlib.sha256(f"{gateway_key}:0".encode()).digest()
 
 
-def test_unsigned_client_gets_only_telemetry_once_tokens_are_required(fleet, connect_client):
-    token_file = str(fleet.data_directory / "tokens.json")
-    fleet.token = fleet.run_subcommand("token", "add", "ada", "--rights", "view", "--token-file", token_file).strip()
+def test_unsigned_client_gets_only_telemetry_once_tokens_are_required(stopped_fleet, connect_client):
+    fleet = stopped_fleet
+    fleet.start_processes(operator=("ada", "view"))
     client = connect_client(fleet.mavlink_base_port)
     assert [send_long(client, *RELEASE_CARGO), send_long(client, CHANGE_ALTITUDE, 3100)] == [DENIED] * 2
     assert client.recv_match(type="GLOBAL_POSITION_INT", blocking=True, timeout=TIMEOUT_S)
@@ -299,9 +308,10 @@ def test_retransmission_after_a_restart_undoes_no_later_setpoint(fleet, connect_
     fleet.stop_processes()
     if not keeps_journal:
         shutil.rmtree(fleet.data_directory / "data/gateway-0")
-    fleet.start_processes()
+    fleet.start_processes("--mavlink-unsigned-setpoints")
     assert send_long(client, CHANGE_ALTITUDE, 3100, confirmation=1) == TEMPORARILY_REJECTED
     assert sorted(list_values(fleet)) == [3100, 4000]
+    time.sleep(5)
     assert send_long(client, CHANGE_ALTITUDE, 3100) == ACCEPTED
 
 

@@ -1,4 +1,4 @@
-"""A gateway of 252 aircraft, of which none runs: a command that gets through appears in the history."""
+"""A gateway of 252 aircraft, of which none runs: a command that gets through waits for its aircraft."""
 
 import socket
 import subprocess
@@ -24,6 +24,7 @@ def test_one_message_never_commands_two_aircraft_with_one_system_id(stopped_flee
         host = "127.0.0.1"
         listen = "{fleet.address}"
         mavlink_base_port = {base_port}
+        mavlink_unsigned_setpoints = true
     """)
     subprocess.run([fleet.binary, "keygen", "fleet.toml", "--output-directory", "keys"], cwd=tmp_path, check=True)
     arguments = "host fleet.toml --name 127.0.0.1 --key-file keys/127.0.0.1.keys --data-directory data"
@@ -36,13 +37,10 @@ def test_one_message_never_commands_two_aircraft_with_one_system_id(stopped_flee
             link.mav.command_long_send(system_id, 1, mavlink.MAV_CMD_DO_CHANGE_ALTITUDE, 0, 3100, 0, 0, 0, 0, 0, 0)
         return links
 
-    def list_commanded_aircraft() -> list[int]:
-        return sorted(command["aircraft"] for command in fleet.send_request("commands")["commands"])
+    def receive_texts(links: list[mavutil.mavfile]) -> list[str]:
+        return [link.recv_match(type="STATUSTEXT", blocking=True, timeout=TIMEOUT_S).text for link in links]
 
-    set_altitude(2, 251)
-    assert wait_until(list_commanded_aircraft, "a submission") == [251]
-    texts = [link.recv_match(type="STATUSTEXT", blocking=True, timeout=TIMEOUT_S) for link in set_altitude(1, 0, 250)]
+    [submission_text] = receive_texts(set_altitude(2, 251))
+    assert submission_text.startswith("unknown: nothing was stored")
     # Both copies are denied, unless a busy machine delays one by over 100 ms.
-    denied_count = sum("the same system ID" in message.text for message in texts)
-    assert denied_count >= 1
-    assert len(list_commanded_aircraft()) == 3 - denied_count
+    assert any("the same system ID" in text for text in receive_texts(set_altitude(1, 0, 250)))

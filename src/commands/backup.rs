@@ -5,8 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use gerrow_fleet::supervisor::{get_gateway_directory, list_gateway_indexes, lock_directory};
-use gerrow_fleet::{read_completed_generation, restore_completed_generation};
-use gerrow_gateway::{BackupOrigin, BackupSummary, back_up_journal, read_backup_origin, restore_journal};
+use gerrow_journal::{
+    BackupLocation, BackupOrigin, BackupSummary, back_up_journal, read_backup_origin, restore_journal,
+};
 use gerrow_runtime::files::{create_inherited_directory, ignore_absence};
 use gerrow_runtime::output::write_result;
 
@@ -20,9 +21,16 @@ pub struct Arguments {
     /// Which [[gateway]] of the fleet file, from 0 [default: the one that the backup names, or the only one in DIR]
     #[arg(long, value_name = "N")]
     gateway_index: Option<usize>,
+    /// Keep old commands in this directory instead of FILE. A later backup adds only new ones, and a restore needs both
+    #[arg(long, value_name = "DIR")]
+    segment_directory: Option<PathBuf>,
 }
 
 impl Arguments {
+    fn get_location(&self) -> BackupLocation<'_> {
+        BackupLocation { path: &self.file, segment_directory: self.segment_directory.as_deref() }
+    }
+
     /// Returns the index of the only gateway in the data directory, or `None` if it has none.
     fn find_only_gateway(&self) -> anyhow::Result<Option<usize>> {
         let name = self.data_directory.display();
@@ -36,7 +44,7 @@ impl Arguments {
 
     fn find_restored_gateway(&self, origin: &BackupOrigin) -> anyhow::Result<usize> {
         match (self.gateway_index, origin) {
-            (Some(index), _) | (None, &BackupOrigin::Gateway(index, _)) => Ok(index),
+            (Some(index), _) | (None, &BackupOrigin::Gateway(index)) => Ok(index),
             (None, BackupOrigin::Unknown) => Ok(self.find_only_gateway()?.unwrap_or(0)),
             (None, BackupOrigin::LaterGateway) => self.find_only_gateway()?.with_context(|| {
                 format!("{} is not a journal of gateway 0; name its gateway with --gateway-index", self.file.display())
@@ -51,8 +59,7 @@ pub fn run_backup(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => arguments.find_only_gateway()?.unwrap_or(0),
     };
     let (directory, name) = (get_gateway_directory(&arguments.data_directory, index), arguments.file.display());
-    let generation = read_completed_generation(&arguments.data_directory)?;
-    let summary = back_up_journal(&directory, (index, generation.as_deref()), &arguments.file)
+    let summary = back_up_journal(&directory, index, arguments.get_location())
         .with_context(|| format!("cannot back up the journal in {} to {name}", directory.display()))?;
     write_result(&format!("backed up {} to {name}\n", format_summary(&summary)))?;
     Ok(ExitCode::SUCCESS)
@@ -65,15 +72,13 @@ pub fn run_restore(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let describe_failure = || format!("cannot restore {} to {}", arguments.file.display(), directory.display());
     create_inherited_directory(&arguments.data_directory).with_context(describe_failure)?;
     let _lock = lock_directory(&arguments.data_directory).with_context(describe_failure)?;
-    let (summary, kept_path) = restore_journal(&arguments.file, &directory).with_context(describe_failure)?;
-    let generation = match origin {
-        BackupOrigin::Gateway(_, generation) => generation,
-        BackupOrigin::LaterGateway | BackupOrigin::Unknown => None,
-    };
-    restore_completed_generation(&arguments.data_directory, generation, summary.fleet_id)
-        .with_context(describe_failure)?;
+    let (summary, kept_path) = restore_journal(arguments.get_location(), &directory).with_context(describe_failure)?;
     let kept =
         kept_path.map(|path| format!("the replaced journal is kept as {}\n", path.display())).unwrap_or_default();
+    gerrow_runtime::print_warning!(
+        "A restore brings back no operator. If this is the first gateway and it requires tokens, start it, and run \
+         `gerrow token import` or `gerrow token add`."
+    );
     write_result(&format!("restored {} to {}\n{kept}", format_summary(&summary), directory.display()))?;
     Ok(ExitCode::SUCCESS)
 }

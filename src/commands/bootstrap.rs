@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use gerrow_fleet::supervisor::list_gateway_directories;
-use gerrow_gateway::request_bootstrap;
+use gerrow_journal::replication::request_bootstrap;
 use gerrow_law::Law;
 use gerrow_runtime::output::write_result;
 

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gerrow_gateway::client::ClientError;
+use gerrow_api::client::ClientError;
 use gerrow_law::Law;
 use gerrow_record::{CommandId, CommandState};
 use gerrow_runtime::print_warning;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use gerrow_checker::{check_record, format_summary, write_report};
 use gerrow_law::Law;
-use gerrow_record::Record;
+use gerrow_record::{AircraftName, Record};
 use gerrow_runtime::{print_line, print_warning};
 
 #[derive(clap::Args)]
@@ -35,8 +35,18 @@ impl RecordArguments {
     }
 }
 
+/// Returns `law`, unless a campaign has flown the simulator's own aircraft in its place.
+#[cfg_attr(not(feature = "testbed"), expect(unused_variables))]
+pub fn select_recorded_law(record: &Record, law: &Arc<dyn Law>) -> Arc<dyn Law> {
+    #[cfg(feature = "testbed")]
+    return gerrow_testbed::simulator::WidestAircraft::select_recorded_law(&record.get_manifest().law, law);
+    #[cfg(not(feature = "testbed"))]
+    Arc::clone(law)
+}
+
 pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
     let record = arguments.record.open_record()?;
+    let law = &select_recorded_law(&record, law);
     let (recorded, own) = (&record.get_manifest().law, law.get_description());
     ensure!(
         (&recorded.name, recorded.version) == (&own.name, own.version),
@@ -65,11 +75,25 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     Ok(ExitCode::from(u8::from(report.has_violations())))
 }
 
-pub fn validate_aircraft(record: &Record, aircraft: u32) -> anyhow::Result<()> {
+pub fn find_recorded_aircraft(record: &Record, name: &AircraftName) -> anyhow::Result<u32> {
+    let aircraft = match name {
+        AircraftName::Number(number) => *number,
+        AircraftName::TailNumber(tail_number) => {
+            let mut numbers =
+                record.iter_manifests().filter_map(|manifest| manifest.tail_numbers.find_aircraft(tail_number));
+            let first = numbers.next().with_context(|| format!("the record has no tail number {name}"))?;
+            if let Some(other) = numbers.find(|&other| other != first) {
+                anyhow::bail!(
+                    "the record gives {name} to aircraft {first} and {other}; name the aircraft by its number"
+                );
+            }
+            first
+        }
+    };
     let aircraft_count = record.get_aircraft_count();
     ensure!(
         aircraft < aircraft_count,
         "--aircraft is {aircraft}; the record has {aircraft_count} aircraft, numbered from 0"
     );
-    Ok(())
+    Ok(aircraft)
 }

@@ -5,15 +5,14 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use gerrow_gateway::api::{BODY_TIMEOUT_MESSAGE, Command};
-use gerrow_gateway::client::{Client, ClientError, FOREIGN_REPLY_MESSAGE};
-use gerrow_gateway::get_state_name;
-use gerrow_record::CommandState;
+use gerrow_api::client::{Client, ClientError, FOREIGN_REPLY_MESSAGE};
+use gerrow_api::{Aircraft, BODY_TIMEOUT_MESSAGE, Command, get_state_name};
+use gerrow_record::{AircraftName, CommandState};
 use gerrow_runtime::{print_line, print_warning};
 
 /// Short, because a replica that pauses during a request is left only after it.
-const MAX_REQUEST_WAIT: Duration = Duration::from_millis(500);
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub const MAX_REQUEST_WAIT: Duration = Duration::from_millis(500);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub const UNKNOWN_EXIT_CODE: u8 = 3;
 
 #[derive(clap::Args)]
@@ -38,6 +37,27 @@ impl ClientArguments {
             Some(ca_file) => Client::with_ca_file(&self.gateway, self.token.as_deref(), ca_file),
             None => Ok(Client::new(&self.gateway, self.token.as_deref())),
         }
+    }
+}
+
+/// Returns the number for `name`, with retries until `deadline` while the gateway is unavailable.
+///
+/// A replica with other tail numbers than its peers has no leader, and so no status with which it could answer.
+pub fn resolve_aircraft(client: &Client, name: &AircraftName, deadline: Instant) -> Result<u32, ClientError> {
+    if let AircraftName::Number(number) = name {
+        return Ok(*number);
+    }
+    let mut is_retry = false;
+    loop {
+        let error = match client.fetch_json::<Aircraft>(&format!("/v1/aircraft/{name}")) {
+            Ok(aircraft) => return Ok(aircraft.number),
+            Err(error) => error,
+        };
+        is_retry = error.is_indeterminate() || is_retry && matches!(error, ClientError::Unreachable { .. });
+        if !is_retry || Instant::now() >= deadline {
+            return Err(error);
+        }
+        std::thread::sleep(RETRY_INTERVAL);
     }
 }
 
@@ -72,7 +92,7 @@ pub fn follow_command(
                 std::thread::sleep(RETRY_INTERVAL);
                 reason
             }
-            Ok(command) => format!("still {} after {timeout:?}", get_state_name(latest.insert(command).state)),
+            Ok(command) => format!("still {} at the timeout", get_state_name(latest.insert(command).state)),
             Err(error @ ClientError::Status { status: 401 | 403, .. }) if may_be_retry && !may_be_accepted => {
                 break error.to_string();
             }
@@ -95,32 +115,41 @@ pub fn follow_command(
     Ok(Ok(Command { state: CommandState::Unknown, reason: Some(reason), ..command }))
 }
 
-pub fn print_outcome(command: &Command, is_json: bool) {
-    if is_json {
-        return print_line!("{}", serde_json::to_string(command).expect("a command has string keys"));
-    }
+pub fn format_outcome(command: &Command) -> String {
     let Command { aircraft, action, .. } = command;
-    let value = command.value.map(|value| format!(" {value}")).unwrap_or_default();
+    let value = command.format_value_suffix();
     let detail = match (command.bound_frame, command.executed_frame) {
         (Some(bound), Some(executed)) => format!("bound to frame {bound}, executed in frame {executed}"),
         (Some(bound), None) if command.state == CommandState::Executed => format!("bound to frame {bound}"),
         _ => command.reason.clone().unwrap_or_default(),
     };
-    print_line!("{}: {action}{value} on aircraft {aircraft}: {detail}", get_state_name(command.state));
+    format!("{}: {action}{value} on aircraft {aircraft}: {detail}", get_state_name(command.state))
+}
+
+pub fn print_outcome(command: &Command, is_json: bool) {
+    if is_json {
+        return print_line!("{}", serde_json::to_string(command).expect("a command has string keys"));
+    }
+    print_line!("{}", format_outcome(command));
     if command.state == CommandState::Unknown {
         print_warning!("It may have executed, or may still. Retry only with --id {:?}.", command.id.as_str());
     }
 }
 
-pub fn confirm_hazard(aircraft: u32, action: &str) -> Result<()> {
+pub fn confirm_hazard(aircraft: &str, action: &str) -> Result<()> {
     ensure!(
         io::stdin().is_terminal(),
         "{action} on aircraft {aircraft} can't be undone, and there is no terminal to confirm it; add --yes to send it"
     );
-    write!(io::stderr(), "{action} on aircraft {aircraft} can't be undone. Type the aircraft's number to send it: ")?;
+    let expected = if aircraft.parse::<u32>().is_ok() { "the aircraft's number" } else { aircraft };
+    write!(io::stderr(), "{action} on aircraft {aircraft} can't be undone. Type {expected} to send it: ")?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == aircraft.to_string(), "expected {aircraft}, got {:?}; nothing was sent", answer.trim());
+    ensure!(
+        answer.trim().eq_ignore_ascii_case(aircraft),
+        "expected {aircraft}, got {:?}; nothing was sent",
+        answer.trim()
+    );
     Ok(())
 }
 
@@ -137,8 +166,8 @@ mod tests {
     }
 
     fn create_command(state: CommandState) -> Command {
-        let action = gerrow_record::CommandAction::ReleaseCargo;
-        let spec = gerrow_record::CommandSpec { id: "drop".parse().unwrap(), action, value: None };
+        let action = gerrow_record::reference::RELEASE_CARGO;
+        let spec = gerrow_record::CommandSpec { id: "drop".parse().unwrap(), action, value: <_>::default() };
         Command { state, reason: Some("not sent".into()), ..Command::create_unknown(0, spec) }
     }
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use gerrow_checker::{Timestamp, explain_command, explain_frame};
 use gerrow_law::Law;
-use gerrow_record::{CommandId, Frame};
+use gerrow_record::{AircraftName, CommandId, Frame};
 use gerrow_runtime::output::write_result;
 
-use super::check::{RecordArguments, validate_aircraft};
+use super::check::{RecordArguments, find_recorded_aircraft};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,8 +19,8 @@ pub struct Arguments {
     #[arg(long, value_name = "ID", conflicts_with_all = ["aircraft", "frame", "time"], allow_hyphen_values = true)]
     command: Option<CommandId>,
     /// The aircraft of --frame or --time
-    #[arg(long, value_name = "N")]
-    aircraft: Option<u32>,
+    #[arg(long, value_name = "N|TAIL_NUMBER")]
+    aircraft: Option<AircraftName>,
     /// Explain this frame, and any exclusion in force in it
     #[arg(long, value_name = "F")]
     frame: Option<u64>,
@@ -31,8 +31,8 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
     let record = arguments.record.open_record()?;
-    arguments.aircraft.map_or(Ok(()), |aircraft| validate_aircraft(&record, aircraft))?;
-    write_result(&match (arguments.command, arguments.aircraft, arguments.frame, arguments.time) {
+    let aircraft = arguments.aircraft.map(|name| find_recorded_aircraft(&record, &name)).transpose()?;
+    write_result(&match (arguments.command, aircraft, arguments.frame, arguments.time) {
         (Some(id), ..) => explain_command(&record, &id)?,
         (_, Some(aircraft), Some(frame), _) => explain_frame(&record, law, aircraft, Frame(frame))?,
         (_, Some(aircraft), _, Some(time)) => {

@@ -14,9 +14,9 @@ use super::up::ServiceArguments;
 pub struct Arguments {
     /// The fleet file, the same on every host
     fleet_file: PathBuf,
-    /// This machine, as the fleet file names it
+    /// This machine, as the fleet file names it [default: the key file's host]
     #[arg(long, value_name = "HOST")]
-    name: String,
+    name: Option<String>,
     /// This machine's file from `gerrow keygen`
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
@@ -29,10 +29,15 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>, has_user_drivers: bool) -> anyhow::Result<ExitCode> {
     let fleet = Fleet::read_file(&arguments.fleet_file)?;
-    let host_index = fleet.find_host(&arguments.name).with_context(|| {
-        format!("--name is {}; expected one of the fleet's hosts: {}", arguments.name, fleet.hosts.join(", "))
-    })?;
     let keys = HostKeys::read_file(&arguments.key_file)?;
+    let fleet = keys.restore_base_layout(fleet)?;
+    let host_index = match &arguments.name {
+        Some(name) => fleet.find_host(name).with_context(|| {
+            format!("--name is {name}; expected one of the fleet's hosts: {}", fleet.hosts.join(", "))
+        })?,
+        None => (keys.get_host_index().filter(|&index| fleet.has_host(index)))
+            .context("the key file names none of the fleet file's hosts; name this machine with --name")?,
+    };
     let mut config = arguments.service.create_config(fleet, host_index, keys, law.as_ref());
     config.wall_clock_offset_ns = i64::from(arguments.clock_offset_ms) * 1_000_000;
     config.has_user_drivers = has_user_drivers;

@@ -3,15 +3,18 @@
 mod backup;
 mod bootstrap;
 mod cancel;
+mod changes;
 mod check;
 mod client;
+mod deploy;
 mod determinism;
+mod dictionary;
 mod events;
 mod explain;
 mod export;
 mod host;
+mod hosts;
 mod keygen;
-mod move_data;
 mod node;
 mod replay;
 #[cfg(feature = "testbed")]
@@ -67,8 +70,26 @@ enum Subcommand {
     Keygen(keygen::Arguments),
     /// Start and supervise this machine's share of a fleet file
     Host(host::Arguments),
-    /// Rearrange the hosts' data for a changed fleet file, while the fleet is stopped
-    MoveData(move_data::Arguments),
+    /// Show the steps from the flying fleet to a fleet file
+    Plan(changes::PlanArguments),
+    /// Change the flying fleet to match a fleet file
+    Apply(changes::ApplyArguments),
+    /// Move a host's processes to other hosts, in flight
+    Drain(changes::DrainArguments),
+    /// Move an aircraft to another gateway in flight, with its commands and events
+    Transfer(changes::TransferArguments),
+    /// Give every onboard process new keys, in flight
+    RotateKeys(changes::ChangeArguments),
+    /// Restart the aircraft's processes with another executable, host by host
+    Deploy(deploy::DeployArguments),
+    /// Return the aircraft that run a deployed executable to their previous one
+    Rollback(deploy::RollbackArguments),
+    /// Mark an aircraft as parked, so that its law may change
+    Park(deploy::ParkArguments),
+    /// Print this build's law and interface as JSON
+    DescribeBuild,
+    /// List the fleet's hosts and its recent changes
+    Changes(changes::ListArguments),
     /// Let two empty gateway replicas form a group without the third, whose journal is lost
     Bootstrap(bootstrap::Arguments),
     /// Copy a gateway's journal to a new file, also while it runs
@@ -77,6 +98,8 @@ enum Subcommand {
     Restore(backup::Arguments),
     /// Check that the control law gives identical bits in two runs
     Determinism(determinism::Arguments),
+    /// Print this build's actions, actuators and signals as JSON
+    Dictionary,
     /// Run one process for a supervisor
     #[command(hide = true)]
     Node(node::Arguments),
@@ -85,6 +108,7 @@ enum Subcommand {
 /// Runs the subcommand that the process's arguments name. An error gives exit code 2.
 pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -> ExitCode {
     gerrow_runtime::process::restrict_name_lookup();
+    gerrow_law::definition::install_definition(&law.get_description().definition);
     let result = match Subcommand::parse() {
         #[cfg(feature = "testbed")]
         Subcommand::Run(arguments) => run::run_command(arguments, law),
@@ -103,11 +127,21 @@ pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -
         Subcommand::Token(arguments) => token::run_command(arguments, law),
         Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),
         Subcommand::Host(arguments) => host::run_command(arguments, law, drivers.is_some()),
-        Subcommand::MoveData(arguments) => move_data::run_command(arguments),
+        Subcommand::Plan(arguments) => changes::run_plan(arguments),
+        Subcommand::Apply(arguments) => changes::run_apply(arguments),
+        Subcommand::Drain(arguments) => changes::run_drain(arguments),
+        Subcommand::Transfer(arguments) => changes::run_transfer(arguments),
+        Subcommand::RotateKeys(arguments) => changes::run_rotation(arguments),
+        Subcommand::Deploy(arguments) => deploy::run_deployment(arguments),
+        Subcommand::Rollback(arguments) => deploy::run_rollback(arguments),
+        Subcommand::Park(arguments) => deploy::run_parking(arguments),
+        Subcommand::DescribeBuild => deploy::run_description(law),
+        Subcommand::Changes(arguments) => changes::run_list(arguments),
         Subcommand::Bootstrap(arguments) => bootstrap::run_command(arguments, law),
         Subcommand::Backup(arguments) => backup::run_backup(arguments),
         Subcommand::Restore(arguments) => backup::run_restore(arguments),
         Subcommand::Determinism(arguments) => determinism::run_command(arguments, law),
+        Subcommand::Dictionary => dictionary::run_command(law),
         Subcommand::Node(arguments) => node::run_command(arguments, law, drivers),
     };
     result.unwrap_or_else(|error| {

@@ -4,10 +4,11 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
+use gerrow_airframe::IncompatiblePhysics;
 #[cfg(not(feature = "testbed"))]
 use gerrow_fleet::supervisor::FlightExecutor as Executor;
 use gerrow_fleet::supervisor::{INVALID_SETTINGS_EXIT_CODE, run_child};
-use gerrow_gateway::InvalidSettings;
+use gerrow_journal::InvalidSettings;
 use gerrow_law::Law;
 use gerrow_law::driver::DriverFactory;
 #[cfg(feature = "testbed")]
@@ -26,7 +27,7 @@ pub fn run_command(
     drivers: Option<&dyn DriverFactory>,
 ) -> anyhow::Result<ExitCode> {
     match run_child::<Executor>(law, drivers).with_context(|| format!("{process} of aircraft {aircraft}")) {
-        Err(error) if error.is::<InvalidSettings>() => {
+        Err(error) if error.is::<InvalidSettings>() || error.is::<IncompatiblePhysics>() => {
             gerrow_runtime::print_warning!("error: {error:#}");
             Ok(INVALID_SETTINGS_EXIT_CODE.into())
         }

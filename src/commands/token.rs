@@ -1,25 +1,31 @@
 //! `gerrow token`.
 
-use std::fs;
-use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
+use gerrow_api::ApiError;
+use gerrow_api::client::ClientError;
+use gerrow_fleet::supervisor::{get_gateway_directory, list_gateway_indexes};
 use gerrow_gateway::operators::{
-    GroupTokens, Operator, Rights, TokenFile, UnsyncedChange, UsedTokens, fetch_group_tokens,
+    Operator, OperatorEntry, OperatorList, OperatorReport, OperatorRequest, Rights, UnconfirmedGateway, generate_token,
+    send_local_request,
 };
 use gerrow_law::Law;
 use gerrow_runtime::output::{write_required, write_result};
 use gerrow_runtime::print_warning;
 
-use super::client::UNKNOWN_EXIT_CODE;
+use super::client::{ClientArguments, UNKNOWN_EXIT_CODE};
 
-/// The user of deploy/gerrow.service.
-const SERVICE_USER: &str = "gerrow";
+/// How long a local gateway may take to start, to elect a leader, or to reply.
+const LOCAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
+#[command(
+    after_help = "Exit code 0: every gateway has the change. 2: nothing was changed. 3: a gateway may lack the change."
+)]
 pub struct Arguments {
     #[command(subcommand)]
     operation: Operation,
@@ -30,142 +36,138 @@ enum Operation {
     /// Create an operator and print its token, which is stored only as a hash
     Add {
         name: String,
-        /// view, command (setpoints too) or hazardous (every action)
+        /// view, command (setpoints too), hazardous (every action) or admin (the operators too)
         #[arg(long)]
         rights: Rights,
         #[command(flatten)]
-        file: FileArgument,
+        target: Target,
     },
-    /// Remove an operator; a running gateway refuses the token at once
-    #[command(
-        after_help = "Exit code 0: revoked. 2: nothing was changed. 3: the other replicas may still accept the token, or the change is not synced."
-    )]
+    /// Remove an operator; repeat it until it exits with 0
     Revoke {
         name: String,
         #[command(flatten)]
-        file: FileArgument,
+        target: Target,
     },
     /// List the operators and their rights
-    List(FileArgument),
+    List(Target),
+    /// Print the operators and revocations as a token file, which holds only hashes
+    Export(Target),
+    /// Add the operators and revocations of a token file, from `export` or an earlier release
+    Import {
+        file: PathBuf,
+        /// The data directory of a running `gerrow up`, or `gerrow host` of the first gateway
+        #[arg(long, value_name = "DIR", default_value = "gerrow-data")]
+        data_directory: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
-struct FileArgument {
-    /// The gateway's token file
-    #[arg(long, value_name = "FILE")]
-    token_file: PathBuf,
+struct Target {
+    /// Use the gateway that runs in this data directory, which needs no token, instead of --gateway
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    #[command(flatten)]
+    client: ClientArguments,
 }
 
-/// Applies `change` to the file, which first gets the replicas' tokens. The inner error says why they may lack the change.
-fn change_tokens(path: &Path, change: impl FnOnce(&mut TokenFile) -> Result<()>) -> Result<Result<GroupTokens>> {
-    let group = fetch_group_tokens(path);
-    let changed = TokenFile::update_file(path, |tokens| {
-        if let Ok(GroupTokens::Committed(committed)) = &group {
-            tokens.include_tokens(committed.clone());
+/// The inner error says why the result is unknown.
+type Outcome = Result<Result<OperatorReport, String>>;
+
+impl Target {
+    fn send_request(&self, request: &OperatorRequest) -> Outcome {
+        if let Some(directory) = &self.data_directory {
+            return send_to_directory(directory, request);
         }
-        change(tokens).map(|()| tokens.clone())
-    })?;
-    Ok(group.and_then(|_| {
-        let group = fetch_group_tokens(path)?;
-        if let GroupTokens::Committed(committed) = &group {
-            ensure!(committed.has_merged(&changed), "the replicas' journal lacks the change");
+        let client = self.client.create_client()?;
+        let result = match request {
+            OperatorRequest::List => client.fetch_json("/v1/operators"),
+            OperatorRequest::Import(list) => client.add_operator(&list.entries[0]),
+            OperatorRequest::Revoke { name } => client.revoke_operator(name),
+        };
+        match result {
+            Err(error @ ClientError::Status { status: 401 | 403, .. }) => {
+                bail!("{error}; give an admin's --token, or --data-directory on a machine of the first gateway")
+            }
+            Err(error) if error.is_indeterminate() => Ok(Err(error.to_string())),
+            result => Ok(Ok(result?)),
         }
-        Ok(group)
-    }))
-}
-
-/// Returns the user and group IDs of [`SERVICE_USER`]. The executable is linked statically, so it can't ask the name service.
-fn find_service_account() -> Option<(u32, u32)> {
-    fs::read_to_string("/etc/passwd").ok()?.lines().find_map(|line| match Vec::from_iter(line.split(':'))[..] {
-        [SERVICE_USER, _, uid, gid, ..] => uid.parse().ok().zip(gid.parse().ok()),
-        _ => None,
-    })
-}
-
-/// Creates empty [`UsedTokens`] beside the new token file `path`, with its owner, unless the host has some already.
-fn mark_as_unused(path: &Path) -> std::io::Result<()> {
-    let (usage_path, owner) = (UsedTokens::get_path(path), path.metadata()?);
-    if usage_path.symlink_metadata().is_err() {
-        UsedTokens::create_or_extend_file(&usage_path, &TokenFile::default())?;
-        lchown(usage_path, Some(owner.uid()), Some(owner.gid()))?;
     }
-    Ok(())
+
+    fn fetch_report(&self) -> Result<OperatorReport> {
+        let report = self.send_request(&OperatorRequest::List)?.map_err(anyhow::Error::msg)?;
+        report_unconfirmed_gateways(&report, "warning", "may have other operators");
+        Ok(report)
+    }
+}
+
+fn send_to_directory(directory: &Path, request: &OperatorRequest) -> Outcome {
+    let deadline = Instant::now() + LOCAL_TIMEOUT;
+    loop {
+        let index = match request {
+            OperatorRequest::List => list_gateway_indexes(directory).unwrap_or_default().first().copied().unwrap_or(0),
+            _ => 0,
+        };
+        let gateway_directory = get_gateway_directory(directory, index);
+        match send_local_request(&gateway_directory, request, LOCAL_TIMEOUT) {
+            Err(ApiError::Unavailable(_)) if Instant::now() < deadline => std::thread::sleep(LOCAL_TIMEOUT / 200),
+            Err(_) if !gateway_directory.exists() => bail!(
+                "cannot find {}; --data-directory must be that of a machine of the first gateway",
+                gateway_directory.display()
+            ),
+            Err(ApiError::Unavailable(reason)) => return Ok(Err(reason)),
+            result => return Ok(Ok(result?)),
+        }
+    }
+}
+
+fn report_unconfirmed_gateways(report: &OperatorReport, label: &str, consequence: &str) {
+    for UnconfirmedGateway { index, hosts, reason } in &report.unconfirmed_gateways {
+        print_warning!("{label}: gateway {index} ({}) {consequence}: {reason}", hosts.join(", "));
+    }
+}
+
+/// `consequence` says what a gateway does that lacks the change.
+fn finish_change(outcome: Result<OperatorReport, String>, consequence: &str) -> ExitCode {
+    match outcome {
+        Ok(report) if report.unconfirmed_gateways.is_empty() => return ExitCode::SUCCESS,
+        Ok(report) => report_unconfirmed_gateways(&report, "unknown", consequence),
+        Err(reason) => print_warning!("unknown: each gateway {consequence}: {reason}"),
+    }
+    ExitCode::from(UNKNOWN_EXIT_CODE)
+}
+
+fn format_entry(OperatorEntry { operator, aircraft, .. }: &OperatorEntry) -> String {
+    let limit =
+        aircraft.as_ref().map(|range| format!(" (aircraft {} to {})", range.start, range.end.saturating_sub(1)));
+    format!("{:<10} {}{}\n", operator.rights, operator.name, limit.unwrap_or_default())
 }
 
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
-    match run_operation(arguments.operation) {
-        Err(error) if error.is::<UnsyncedChange>() => {
-            print_warning!(
-                "unknown: {error:#}. A power cut may undo the change, and other replicas may lack it; check the disk"
-            );
-            Ok(ExitCode::from(UNKNOWN_EXIT_CODE))
-        }
-        result => result,
-    }
-}
-
-fn run_operation(operation: Operation) -> Result<ExitCode> {
-    match operation {
-        Operation::Add { name, rights, file } => {
-            let is_new_file = !file.token_file.exists();
+    let text = match arguments.operation {
+        Operation::Add { name, rights, target } => {
+            let token = generate_token()?;
             // The token is printed first: an operator whose token nobody has seen would be of no use.
-            let confirmation = change_tokens(&file.token_file, |tokens| {
-                let token = tokens.add_operator(Operator { name, rights })?;
-                write_required(&format!("{token}\n")).context("the operator was not added")
-            })?;
-            if is_new_file && file.token_file.metadata().is_ok_and(|metadata| metadata.uid() == 0) {
-                let path = file.token_file.display();
-                if let Some((uid, gid)) = find_service_account() {
-                    for path in [&file.token_file, &file.token_file.with_added_extension("lock")] {
-                        lchown(path, Some(uid), Some(gid))
-                            .with_context(|| format!("cannot give {} to user {SERVICE_USER}", path.display()))?;
-                    }
-                } else if matches!(confirmation, Ok(GroupTokens::NoGateway)) {
-                    // A running gateway reports a file that it can't read by itself.
-                    print_warning!(
-                        "note: {path} belongs to root, like its directory. A gateway that runs as another user needs the file \
-                         in a directory that it owns"
-                    );
-                }
-            }
-            if is_new_file && !matches!(confirmation, Ok(GroupTokens::Committed(_) | GroupTokens::NotReplicated)) {
-                // A failure only makes a host that has left a gateway take the file for that gateway's.
-                let _ = mark_as_unused(&file.token_file);
-            }
-            if let Err(error) = confirmation {
-                print_warning!(
-                    "warning: {error:#}; the other replicas accept the token once this one has reached them"
-                );
-            }
+            let text = if target.client.json { serde_json::json!({"token": token}).to_string() } else { token.clone() };
+            write_required(&format!("{text}\n")).context("the operator was not added")?;
+            let entries = vec![OperatorEntry::new(Operator { name, rights }, &token)];
+            let outcome = target.send_request(&OperatorRequest::Import(OperatorList { entries, ..Default::default() }));
+            return Ok(finish_change(outcome.context("the token was not added")?, "may refuse the token"));
         }
-        Operation::Revoke { name, file } => {
-            match change_tokens(&file.token_file, |tokens| tokens.revoke_operator(&name))? {
-                Ok(GroupTokens::Committed(_) | GroupTokens::NotReplicated) => {}
-                Ok(GroupTokens::NoGateway) => print_warning!(
-                    "warning: no running gateway uses {}. If its gateway has replicas that are running, revoke {name} on \
-                     one of their machines too",
-                    file.token_file.display()
-                ),
-                Err(error) => {
-                    print_warning!(
-                        "unknown: {error:#}, so the other replicas may still accept the token. It is revoked in this \
-                         file; revoke {name} on the machine of a working replica too"
-                    );
-                    return Ok(ExitCode::from(UNKNOWN_EXIT_CODE));
-                }
+        Operation::Revoke { name, target } => {
+            let outcome = target.send_request(&OperatorRequest::Revoke { name })?;
+            if let (Ok(report), true) = (&outcome, target.client.json) {
+                gerrow_runtime::print_line!("{}", serde_json::to_string(report)?);
             }
+            return Ok(finish_change(outcome, "may still accept the token"));
         }
-        Operation::List(FileArgument { token_file }) => {
-            let tokens = TokenFile::read_file(&token_file)?;
-            let mut tokens = tokens.with_context(|| format!("{} does not exist", token_file.display()))?;
-            match fetch_group_tokens(&token_file) {
-                Ok(GroupTokens::Committed(committed)) => tokens.include_tokens(committed),
-                Ok(_) => {}
-                Err(error) => print_warning!("warning: {error:#}; the other replicas' operators may differ"),
-            }
-            let lines = tokens.iter_operators().map(|operator| format!("{:<10} {}\n", operator.rights, operator.name));
-            write_result(&lines.collect::<String>())?;
+        Operation::Import { file, data_directory } => {
+            let request = OperatorRequest::Import(OperatorList::read_file(&file)?);
+            return Ok(finish_change(send_to_directory(&data_directory, &request)?, "may lack the file's contents"));
         }
-    }
+        Operation::List(target) if target.client.json => serde_json::to_string(&target.fetch_report()?)? + "\n",
+        Operation::List(target) => target.fetch_report()?.list.entries.iter().map(format_entry).collect(),
+        Operation::Export(target) => target.fetch_report()?.list.format_file(),
+    };
+    write_result(&text)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,5 +1,6 @@
 //! `gerrow up`: a fleet and its gateway on this machine.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,7 +14,7 @@ use gerrow_fleet::{
     read_or_create_fleet_id,
 };
 use gerrow_law::Law;
-use gerrow_record::Topology;
+use gerrow_record::{TailNumber, Topology};
 use gerrow_runtime::files::inherit_owner;
 use gerrow_runtime::print_line;
 
@@ -22,13 +23,19 @@ pub struct Arguments {
     /// How many aircraft to fly
     #[arg(long, value_name = "N", default_value_t = 1)]
     aircraft: u32,
+    /// The tail numbers of aircraft 0, 1 and so on
+    #[arg(long, value_name = "TAIL_NUMBER,...", value_delimiter = ',')]
+    tail_numbers: Vec<TailNumber>,
     /// How many processes each aircraft's `actuator:surfaces` has: 1 or 3
     #[arg(long, value_name = "N", default_value_t = 1)]
     surface_lanes: u8,
     /// The address of the gateway's HTTP API and console; port 0 picks a free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
-    /// The operator tokens of `gerrow token` [default: DIR/tokens.json]
+    /// Require operator tokens on loopback too, as behind a proxy
+    #[arg(long)]
+    require_tokens: bool,
+    /// The token file of an earlier release, which an upgrade imports [default: DIR/tokens.json]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Aircraft N speaks MAVLink on UDP port PORT + N
@@ -37,6 +44,9 @@ pub struct Arguments {
     /// A file with the MAVLink signing key as 64 hexadecimal digits
     #[arg(long, value_name = "FILE", requires = "mavlink_base_port")]
     mavlink_signing_key_file: Option<PathBuf>,
+    /// Accept MAVLink setpoints without a signing key; a link that reorders frames can then undo one
+    #[arg(long, requires = "mavlink_base_port", conflicts_with = "mavlink_signing_key_file")]
+    mavlink_unsigned_setpoints: bool,
     /// The lowest UDP port of the bus, which takes 24 or 28 for each aircraft [default: 16384]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -57,6 +67,13 @@ pub struct ServiceArguments {
     #[arg(long, value_name = "MIB", default_value_t = gerrow_record::DEFAULT_MAX_RECORD_BYTES >> 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 40))]
     max_record_mib: u64,
+    /// Copy the flight record to this directory before it is deleted
+    #[arg(long, value_name = "ARCHIVE")]
+    archive_directory: Option<PathBuf>,
+    /// The size above which the oldest parts of the archive without an incident are deleted [default: no limit]
+    #[arg(long, value_name = "MIB", requires = "archive_directory")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..1 << 40))]
+    max_archive_mib: Option<u64>,
     /// Mark DIR as this fleet's and exit; only for data that this fleet wrote under an earlier secret
     #[arg(long)]
     adopt_data: bool,
@@ -67,6 +84,8 @@ impl ServiceArguments {
         SupervisorConfig {
             external_airframe: self.airframe,
             max_record_bytes: self.max_record_mib << 20,
+            archive_directory: self.archive_directory.clone(),
+            max_archive_bytes: self.max_archive_mib.map(|size_mib| size_mib << 20),
             ..SupervisorConfig::new(fleet, host_index, keys, law.get_description().clone(), self.data_directory.clone())
         }
     }
@@ -85,12 +104,14 @@ impl ServiceArguments {
 pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>, has_user_drivers: bool) -> anyhow::Result<ExitCode> {
     let mut fleet = Fleet::create_local(arguments.aircraft, 1, Some(Topology::try_from(arguments.surface_lanes)?));
     fleet.base_port = arguments.base_port.unwrap_or(fleet.base_port);
+    fleet.tail_numbers = BTreeMap::from_iter((0..).zip(arguments.tail_numbers)).try_into()?;
     fleet.gateways = vec![GatewaySettings {
-        host_indexes: vec![0],
-        api_address: ApiAddress::Fixed(arguments.listen),
+        requires_tokens: arguments.require_tokens,
         token_file: arguments.token_file,
         mavlink_base_port: arguments.mavlink_base_port,
         mavlink_signing_key_file: arguments.mavlink_signing_key_file,
+        mavlink_unsigned_setpoints: arguments.mavlink_unsigned_setpoints,
+        ..GatewaySettings::new(vec![0], ApiAddress::Fixed(arguments.listen))
     }];
     fleet.validate_ranges()?;
     let directory = &arguments.service.data_directory;

@@ -76,17 +76,6 @@ fn truncated_telemetry_and_checkpoint_are_named_at_the_start() {
     assert_eq!(fs::metadata(path).unwrap().len(), 32);
 }
 
-#[test]
-fn flipped_bit_in_a_valid_token_file_is_reported() {
-    let directory = tempdir().unwrap();
-    let list_tokens = || run_gerrow(directory.path(), "token list --token-file tokens.json", 0);
-    run_gerrow(directory.path(), "token add pilot --rights view --token-file tokens.json", 0);
-    assert!(!list_tokens().contains("checksum"));
-    let path = directory.path().join("tokens.json");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace("pilot", "qilot")).unwrap();
-    assert!(list_tokens().contains("tokens.json does not match its checksum"));
-}
-
 /// The full disk is a file system in a mount namespace.
 #[test]
 #[ignore = "needs user namespaces and unshare"]

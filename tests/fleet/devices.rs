@@ -90,16 +90,21 @@ impl Flight {
     /// Waits for a request that satisfies `predicate`, after five that may have been in flight.
     #[track_caller]
     fn wait_for_request(&self, predicate: impl Fn(&Value) -> bool) -> Value {
-        self.physics.lock().unwrap().requests.clear();
+        self.physics.lock().unwrap().advances.clear();
         wait_until("the request", || {
-            self.physics.lock().unwrap().requests.iter().skip(5).find(|request| predicate(request)).cloned()
+            self.physics.lock().unwrap().advances.iter().skip(5).find(|request| predicate(request)).cloned()
         })
+    }
+
+    fn read_levels(&self) -> (u64, bool) {
+        self.wait_for_request(|_| true);
+        self.physics.lock().unwrap().get_levels().unwrap()
     }
 
     #[track_caller]
     fn assert_not_released(&self, id: &str) {
         assert_ne!(self.wait_for_state(id, &["executed", "refused", "lost"]), "executed");
-        assert_eq!(self.wait_for_request(|_| true)["release_count"], 0);
+        assert_eq!(self.read_levels().0, 0);
     }
 }
 
@@ -131,10 +136,11 @@ fn p2_dead_physics_gets_neither_an_acknowledgement_nor_a_late_effect() {
     flight.physics.lock().unwrap().alter_reply = |reply| *reply = Value::Null;
     flight.wait_for_request(|_| true);
     flight.submit_command("drop", "release-cargo", 300);
-    flight.assert_not_released("drop");
+    assert_ne!(flight.wait_for_state("drop", &["executed", "refused", "lost", "unknown"]), "executed");
     flight.physics.lock().unwrap().alter_reply = |_| {};
+    flight.assert_not_released("drop");
     assert_eq!(flight.service.release_cargo("second"), "executed");
-    assert_eq!(flight.wait_for_request(|_| true)["release_count"], 1);
+    assert_eq!(flight.read_levels().0, 1);
 }
 
 #[test]
@@ -145,7 +151,7 @@ fn p2_command_is_sent_again_to_a_restarted_actuator() {
     flight.wait_for_state("drop", &["sent", "bound"]);
     flight.send_signal("actuator:cargo", Signal::KILL);
     assert_eq!(flight.wait_for_state("drop", &["executed", "refused", "lost"]), "executed");
-    assert_eq!(flight.wait_for_request(|_| true)["release_count"], 1);
+    assert_eq!(flight.read_levels().0, 1);
 }
 
 #[test]
@@ -164,8 +170,10 @@ fn p2_restarted_service_keeps_the_effects_and_the_session() {
         wait_until("the children's exit", || children.iter().all(has_exited).then_some(()));
         flight.service = start_service(&flight.directory, &flight.arguments);
         let after = flight.wait_for_request(|_| true);
-        assert_eq!((&after["release_count"], &after["is_fuel_cut"]), (&json!(release_count), &json!(true)));
-        assert!(after["session"] == before["session"] && after["step"].as_u64() > before["step"].as_u64());
+        assert!(after["step"].as_u64() > before["step"].as_u64());
+        assert_eq!(flight.read_levels(), (release_count, true));
+        flight.physics.lock().unwrap().server.discard_model();
+        assert_eq!(flight.read_levels(), (release_count, true));
     }
 }
 
@@ -224,13 +232,11 @@ fn p2_setpoint_in_flight_gets_an_outcome_across_a_killed_device_process_and_a_cl
 #[test]
 fn p4_physics_gets_no_backlog_after_a_stall_of_the_device_process() {
     let flight = Flight::start_processes();
-    // Like a server without a clock, which can't refuse a late request.
-    flight.physics.lock().unwrap().alter_reply = |reply| reply["clock_s"] = Value::Null;
-    flight.wait_for_request(|request| request.get("deadline_s").is_none());
+    flight.wait_for_request(|_| true);
     flight.send_signal("airframe", Signal::STOP);
     flight.wait_for_frames(50);
     let get_step = |request: &Value| request["step"].as_u64().unwrap();
-    let (step, start) = (get_step(flight.physics.lock().unwrap().requests.last().unwrap()), Instant::now());
+    let (step, start) = (get_step(flight.physics.lock().unwrap().advances.last().unwrap()), Instant::now());
     flight.send_signal("airframe", Signal::CONT);
     let step_count = get_step(&flight.wait_for_request(|request| get_step(request) > step + 20)) - step;
     // The first request can have 6 steps, and the frames at both ends count too.

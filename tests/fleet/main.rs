@@ -5,11 +5,11 @@ mod devices;
 mod host_loss;
 mod identity;
 mod layout;
+mod moves;
 #[path = "../support/physics.rs"]
 mod physics;
 mod record;
 mod service;
-mod tokens;
 mod tool_failures;
 #[path = "../support/wait.rs"]
 mod wait;
@@ -179,7 +179,7 @@ fn no_process_outlives_a_killed_supervisor() {
     let mut service = Service::start_process(directory.path(), UP);
     send_signal(find_pid(&service.wait_until_healthy(None), "active"), Signal::STOP);
     let children = service.list_children();
-    assert_eq!(children.len(), 14);
+    assert_eq!(children.len(), 16);
 
     service.supervisor.kill().unwrap();
     children.into_iter().for_each(service::wait_for_exit);

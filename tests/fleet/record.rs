@@ -74,3 +74,17 @@ fn record_with_no_intact_manifest_is_kept_and_a_new_one_starts() {
     assert!(directory.path().join("data/earlier-records/0/record/aircraft-0/00000000.segment").is_file());
     assert!(run_gerrow(directory.path(), "check data", 0).contains("that record was not read"));
 }
+
+#[test]
+fn archive_of_a_stopped_fleet_passes_the_check() {
+    let directory = tempdir().unwrap();
+    let service = Service::start_process(directory.path(), &format!("{UP} --archive-directory archive"));
+    service.wait_until_healthy(None);
+    assert_eq!(service.release_cargo("archived"), "executed");
+    service.stop_process();
+    let name = fs::read_to_string(directory.path().join("data/record/archive-name")).unwrap();
+    let [archived, original] =
+        [&format!("archive/{name}"), "data"].map(|path| run_gerrow(directory.path(), &format!("export {path}"), 0));
+    assert!(archived == original && archived.contains("\"archived\""));
+    run_gerrow(directory.path(), &format!("check archive/{name}"), 0);
+}

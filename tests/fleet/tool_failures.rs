@@ -1,16 +1,13 @@
 //! The operator's tools when a system call fails. `strace` injects the errors.
 
-use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 use tempfile::{TempDir, tempdir};
 
 use crate::containment::fly_and_release;
-use crate::service::{Service, run_gerrow};
+use crate::service::run_gerrow;
 use crate::{format_host_command, list_hosts, write_fleet};
-
-const MOVE_DATA: &str = "move-data fleet.toml . --output-directory new";
 
 /// `injection` has the form `CALL:error=ERRNO`. If `path` is given, only calls on that file fail. The tracer is detached, so
 /// the child is `gerrow` itself.
@@ -48,13 +45,16 @@ fn tool_fails_and_writes_no_output_if_a_source_is_unreadable() {
     let (root, host) = create_flown_fleet(7300);
     let backup = format!("backup new --data-directory {host}");
     for (arguments, injection, name) in [
-        (MOVE_DATA, "getdents64:error=EIO:when=3+", "aircraft-0/airframe"),
-        (MOVE_DATA, "read:error=EIO", "layout.toml"),
-        (&backup, "read:error=EIO", "layout.toml"),
+        (
+            "keygen fleet.toml --secret-file keys/fleet.secret --output-directory new",
+            "read:error=EIO",
+            "fleet.toml.layouts",
+        ),
+        (&backup, "getdents64:error=EIO", &format!("{host}/data/gateway-0")),
     ] {
-        let command = create_failing_command(root.path(), arguments, injection, Some(&format!("{host}/data/{name}")));
+        let command = create_failing_command(root.path(), arguments, injection, Some(name));
         let message = assert_exit_code(command, 2);
-        assert!(message.contains(name) && message.contains("(os error 5)"), "{message}");
+        assert!(message.contains(name.split("/data").next().unwrap()) && message.contains("(os error 5)"), "{message}");
         assert!(!root.path().join("new").exists());
     }
 }
@@ -72,71 +72,4 @@ fn full_disk_is_not_reported_as_a_damaged_backup_or_journal() {
             "{message}"
         );
     }
-}
-
-#[test]
-#[ignore = "needs strace"]
-fn revocation_exits_with_2_only_if_the_file_is_unchanged() {
-    let root = tempdir().unwrap();
-    run_gerrow(root.path(), "token add day --rights view --token-file tokens.json", 0);
-    // The first call syncs the new file, and the second its directory.
-    for (call_number, expected_code) in [(1, 2), (2, 3)] {
-        let (arguments, injection) =
-            ("token revoke day --token-file tokens.json", format!("fsync:error=EIO:when={call_number}"));
-        assert_exit_code(create_failing_command(root.path(), arguments, &injection, None), expected_code);
-        let listing = run_gerrow(root.path(), "token list --token-file tokens.json", 0);
-        assert_eq!(listing.contains("day"), expected_code == 2);
-    }
-}
-
-/// The warning about the injected failure shows when the host syncs.
-#[test]
-#[ignore = "needs strace"]
-fn moved_data_is_synced_before_it_appears_and_before_a_process_starts_on_it() {
-    let (root, host) = create_flown_fleet(7400);
-    let create_command = |arguments: &str| create_failing_command(root.path(), arguments, "syncfs:error=EIO", None);
-    assert_exit_code(create_command(MOVE_DATA), 2);
-    run_gerrow(root.path(), MOVE_DATA, 0);
-    let host_directory = root.path().join(&host);
-    fs::remove_dir_all(&host_directory).unwrap();
-    fs::rename(root.path().join("new").join(&host), host_directory).unwrap();
-    let service = Service::start_command(root.path(), create_command(&format_host_command("fleet.toml", &host)));
-    service.wait_for_output("Started ");
-    assert!(service.read_output().split_once("Started ").unwrap().0.contains(&format!("cannot sync {host}")));
-    service.stop_process();
-}
-
-#[test]
-#[ignore = "needs strace"]
-fn start_that_cannot_record_its_gateways_leaves_no_record_of_another_fleet() {
-    let (root, host) = create_flown_fleet(7250);
-    let record_path = root.path().join(&host).join("tokens.json.gateways");
-    fs::write(&record_path, "indexes = [0]\nfleet_id = 'other'\nhas_local_fleet_id = false").unwrap();
-    let arguments = format_host_command("fleet.toml", &host);
-    let service = Service::start_command(
-        root.path(),
-        create_failing_command(root.path(), &arguments, "/^rename:error=ENOSPC", None),
-    );
-    service.wait_for_output("Started ");
-    assert!(!record_path.exists());
-    service.stop_process();
-}
-
-#[test]
-#[ignore = "needs strace, and root to attach it"]
-fn gateway_accepts_a_new_token_while_the_sync_of_the_used_tokens_is_stalled() {
-    let (root, host) = create_flown_fleet(7200);
-    let service = Service::start_process(root.path(), &format_host_command("fleet.toml", &host));
-    service.wait_until_healthy(None);
-    let is_gateway =
-        |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"gateway\0"));
-    let pid = service.list_children().into_iter().find(is_gateway).unwrap();
-    let mut command = Command::new("strace");
-    command.args(["-f", "-o", "/dev/null", "-e", "inject=fsync:delay_enter=60s", "-p", &pid.to_string(), "-P"]);
-    command.arg(root.path().join(&host).join("tokens.json.used").canonicalize().unwrap());
-    let tracer = Service::start_command(root.path(), command);
-    tracer.wait_for_output("attached");
-    // It prints a warning unless the gateway has read the file within 5 s.
-    let output = run_gerrow(root.path(), &format!("token add day --rights view --token-file {host}/tokens.json"), 0);
-    assert!(!output.contains("warning"), "{output}");
 }

@@ -1,11 +1,10 @@
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use gerrow_gateway::api::HistoryPage;
-use gerrow_gateway::client::Client;
+use gerrow_api::HistoryPage;
+use gerrow_api::client::Client;
 
-use crate::fleet::{Fleet, TIMEOUT, create_request, format_output, get_http_status};
+use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
 
 #[test]
 fn page_from_another_site_cannot_submit_on_loopback() {
@@ -29,15 +28,14 @@ fn page_from_another_site_cannot_submit_on_loopback() {
 #[test]
 fn tokens_limit_actions_and_name_the_sender() {
     let fleet = Fleet::start_processes(1);
-    let path = fleet.directory.path().join("tokens.json");
-    let run_token = |arguments: &[&str]| {
-        let output = fleet.run_client(&[&["token"], arguments, &["--token-file", path.to_str().unwrap()]].concat());
-        assert!(output.status.success(), "{}", format_output(&output));
-        format_output(&output).trim().to_owned()
-    };
-    let tokens = ["view", "command", "hazardous"].map(|rights| run_token(&["add", rights, "--rights", rights]));
-    assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
-    assert!(!fs::read_to_string(&path).unwrap().contains(tokens[0].trim_start_matches("gerrow_")));
+    fleet.require_tokens();
+    let tokens = ["view", "command", "hazardous"].map(|rights| fleet.run_token(&["add", rights, "--rights", rights]));
+    let (exported, path) = (fleet.run_token(&["export"]), fleet.directory.path().join("exported.json"));
+    assert!(!exported.contains(tokens[0].trim_start_matches("gerrow_")));
+    for (text, is_edited) in [(exported.replace("\"name\": \"view", "\"name\": \"wiew"), true), (exported, false)] {
+        fs::write(&path, text).unwrap();
+        assert_eq!(fleet.run_token(&["import", path.to_str().unwrap()]).contains("match its checksum"), is_edited);
+    }
 
     let create_client = |token: Option<&str>| Client::new(&fleet.address, token);
     let get_statuses = |token: Option<&str>| {
@@ -58,9 +56,9 @@ fn tokens_limit_actions_and_name_the_sender() {
 
     let mut events = fleet.open_events(&format!("Authorization: Bearer {}\r\n", tokens[2]));
     events.find(|event| event.name == "ready").unwrap();
-    run_token(&["revoke", "hazardous"]);
+    fleet.run_token(&["revoke", "hazardous"]);
     assert_eq!(get_statuses(Some(&tokens[2])), [401; 3]);
     assert!(events.all(|event| matches!(&*event.name, "aircraft" | "event")), "the stream of a revoked token ends");
-    fs::remove_file(&path).unwrap();
+    fs::remove_file(fleet.directory.path().join("tokens.json")).unwrap();
     assert_eq!(get_statuses(None), [401; 3]);
 }

@@ -2,12 +2,11 @@
 
 use std::fs::File;
 use std::net::TcpListener;
-use std::os::unix::fs::MetadataExt;
 use std::process::{self, Stdio};
 
-use gerrow_gateway::api::{Command, CommandRequest, GatewayInfo};
-use gerrow_protocol::uplink::AircraftMode;
+use gerrow_api::{Command, CommandRequest, GatewayInfo};
 use gerrow_record::{CommandState, Process};
+use gerrow_uplink::AircraftMode;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -93,21 +92,14 @@ fn exit_code_tells_the_outcome_when_the_output_cannot_be_written() {
 }
 
 #[test]
-fn token_file_keeps_its_owner_and_gets_no_token_that_was_not_printed() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("tokens.json");
-    let add_token = |name, output| {
-        run_with_output(&["token", "add", name, "--rights", "view", "--token-file", path.to_str().unwrap()], output)
-    };
+fn operator_gets_no_token_that_was_not_printed() {
+    let fleet = Fleet::start_processes(1);
+    fleet.require_tokens();
+    let directory = fleet.directory.path().to_str().unwrap();
+    let add_token =
+        |output| run_with_output(&["token", "add", "ada", "--rights", "view", "--data-directory", directory], output);
     let [_, full_disk] = create_unwritable_outputs();
-    assert_eq!([add_token("ada", full_disk), add_token("ada", Stdio::null())], [Some(2), Some(0)]);
-    // Only root can give a file away.
-    if rustix::process::geteuid().is_root() {
-        std::os::unix::fs::chown(&path, Some(65_534), Some(65_534)).unwrap();
-    }
-    let get_owner = || path.metadata().map(|file| (file.uid(), file.gid(), file.mode())).unwrap();
-    let expected = get_owner();
-    assert_eq!((add_token("grace", Stdio::null()), get_owner()), (Some(0), expected));
+    assert_eq!([full_disk, Stdio::null(), Stdio::null()].map(add_token), [Some(2), Some(0), Some(2)]);
 }
 
 /// P5
@@ -137,7 +129,9 @@ fn safe_state_shows_current_values_and_its_missed_frames_stay_counted() {
     wait_for_mode(AircraftMode::Unreachable);
     assert_not_lower();
     fleet.replace_gateway(|_| {});
-    let (_, metrics) = fleet.send_request("GET /metrics", "", "");
+    let fetch_counts =
+        || Some(fleet.send_request("GET /metrics", "", "").1).filter(|text| text.contains("commands_total"));
+    let metrics = wait_until("the counts", fetch_counts);
     assert!(!metrics.contains("missed_frames_total{") && metrics.contains("commands_total{state=\"executed\"} 1\n"));
     kill_process(pid, Signal::KILL).unwrap();
     fleet.wait_until_flying();

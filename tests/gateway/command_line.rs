@@ -2,8 +2,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::process::{self, Stdio};
 
-use gerrow_gateway::api::{self, Command, HistoryPage};
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Process};
+use gerrow_api::{self as api, Command, HistoryPage};
+use gerrow_record::{CommandSpec, CommandState, Process, reference};
 use serde_json::json;
 
 use crate::fleet::{Fleet, GERROW, Pause, format_output};
@@ -36,7 +36,14 @@ fn non_repeatable_action_needs_a_confirmation_that_names_the_aircraft() {
 fn timeout_is_unknown_and_a_retry_with_the_printed_id_executes_once() {
     let fleet = Fleet::start_processes(1);
     let pause = Pause::new(vec![fleet.get_gateway_pid()]);
-    let output = fleet.run_client(&["uplink", "0", "release-cargo", "--yes", "--json", "--timeout-ms", "100"]);
+    let arguments = ["uplink", "0", "release-cargo", "--yes", "--json", "--timeout-ms", "100"];
+    let output = fleet.run_client(&arguments);
+    drop(pause);
+    assert!(output.status.code() == Some(2) && format_output(&output).contains("nothing was sent"));
+
+    fleet.wait_until_flying();
+    let pause = fleet.pause_processes(0, &Process::CONTROLLERS);
+    let output = fleet.run_client(&arguments);
     drop(pause);
     let command: Command = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!((output.status.code(), command.state), (Some(3), CommandState::Unknown));
@@ -57,7 +64,7 @@ fn exit_codes_tell_outcomes_from_bad_input() {
     assert!(format_output(&fleet.run_client(&["status"])).contains(&format!("healthy   pid {pid}\n")));
     for (arguments, cause) in [
         (&["uplink", "0", "set-heading", "-5"][..], "outside 0 to 360"),
-        (&["uplink", "0", "set-heading", "NaN"], "outside 0 to 360"),
+        (&["uplink", "0", "set-heading", "NaN"], "'NaN': expected a number"),
         (&["uplink", "7", "set-heading", "5"], "no aircraft 7"),
         (&["cancel", "absent"], "no command"),
     ] {
@@ -106,7 +113,7 @@ fn run_uplink_with_replies(replies: Vec<(u16, serde_json::Value)>) -> (Option<i3
 }
 
 fn create_time_reply() -> (u16, serde_json::Value) {
-    (200, json!({"time_unix_ms": 100_000, "replicas": [], "actions": []}))
+    (200, json!({"time_unix_ms": 100_000, "id_prefix": "a-", "replicas": [], "actions": []}))
 }
 
 #[test]
@@ -118,7 +125,7 @@ fn invalid_token_after_an_outage_is_unknown_only_if_the_command_was_sent() {
 
 #[test]
 fn unknown_command_is_polled_without_a_resubmission() {
-    let spec = CommandSpec { id: "drop".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
+    let spec = CommandSpec { id: "drop".parse().unwrap(), action: reference::RELEASE_CARGO, value: <_>::default() };
     let unknown = Command::create_unknown(0, spec);
     let refused = Command { state: CommandState::Refused, ..unknown.clone() };
     let replies = vec![create_time_reply(), (200, json!(unknown)), (404, json!({"error": ""})), (200, json!(refused))];
@@ -136,7 +143,27 @@ fn retry_with_an_id_is_unknown_unless_the_gateway_judges_the_command() {
     assert_eq!(run_release(&["--gateway", &down, "--timeout-ms", "300", "--id", "drop"]), Some(3));
     assert_eq!(run_release(&["--gateway", &down]), Some(2));
     assert_eq!(run_release(&["--id", "drop", "--ttl-ms", "9000"]), Some(2));
-    let token_file = fleet.directory.path().join("tokens.json");
-    fleet.run_client(&["token", "add", "day", "--rights", "view", "--token-file", token_file.to_str().unwrap()]);
+    fleet.require_tokens();
     assert_eq!([run_release(&["--id", "drop"]), run_release(&[])], [Some(3), Some(2)]);
+}
+
+/// P2
+#[test]
+fn uplink_to_several_aircraft_has_an_outcome_for_each_and_its_retry_executes_nothing_again() {
+    let fleet = Fleet::start_processes(3);
+    let run_release = |aircraft: &str, options: &[&str]| {
+        let output = fleet
+            .run_client(&[&["uplink", aircraft, "release-cargo", "--json", "--ttl-ms", "60000"], options].concat());
+        (output.status.code().unwrap(), serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap_or_default())
+    };
+    assert_eq!([run_release("all", &[]).0, run_release("1-3", &["--yes"]).0], [2, 2]);
+    let pause = fleet.pause_processes(2, &Process::CONTROLLERS);
+    let (exit_code, first) = run_release("0,2", &["--yes", "--timeout-ms", "100"]);
+    drop(pause);
+    assert_eq!((exit_code, &first["commands"][1]["state"]), (3, &json!("unknown")));
+
+    let id = first["id"].as_str().unwrap();
+    let (exit_code, retry) = run_release("all", &["--yes", "--id", id]);
+    assert_eq!((exit_code, &retry["commands"][2]["id"]), (0, &json!(format!("{id}-2"))), "{retry}");
+    assert_eq!(fleet.check_record()["commands"]["executed"], 3);
 }

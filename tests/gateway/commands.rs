@@ -1,9 +1,9 @@
 use std::thread;
 use std::time::Duration;
 
-use gerrow_gateway::api::{AlertLevel, CommandRequest, HistoryPage};
-use gerrow_protocol::uplink::AircraftMode;
+use gerrow_api::{AlertLevel, CommandRequest, HistoryPage};
 use gerrow_record::{CommandState, Process};
+use gerrow_uplink::AircraftMode;
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::Value;
 
@@ -21,7 +21,7 @@ fn one_id_executes_once_across_retries_and_gateway_restarts() {
     });
     let command = &commands[0];
     assert!(commands.iter().all(|other| other == command));
-    assert_eq!((command.state, command.position), (CommandState::Executed, Some(1)));
+    assert_eq!((command.state, command.position.is_some()), (CommandState::Executed, true));
     assert_eq!(command.stages[0].state, CommandState::Queued);
     assert!(command.stages.is_sorted_by_key(|stage| stage.time_unix_us));
     assert_eq!(fleet.send_request("GET /v1/commands/flight/7%3F%3Cb%3E%C3%BC%20%252F", "", "").0, 200);
@@ -34,7 +34,7 @@ fn one_id_executes_once_across_retries_and_gateway_restarts() {
 
     fleet.restart_gateway(true);
     assert_eq!(fleet.run_uplink(0, id, "release-cargo", None), *command);
-    assert_eq!(fleet.run_uplink(0, "second", "release-cargo", None).position, Some(2));
+    assert!(fleet.run_uplink(0, "second", "release-cargo", None).position > command.position);
     fleet.restart_gateway(false);
     assert_eq!(fleet.run_uplink(0, id, "release-cargo", None).executed_frame, command.executed_frame);
 
@@ -54,18 +54,18 @@ fn opposite_commands_of_two_operators_get_their_own_outcomes_in_order() {
         let descents = send_commands("descend", 2000.0);
         (climbs.join().unwrap(), descents)
     });
-    assert!(climbs.iter().all(|command| command.id.as_str().starts_with("climb") && command.value == Some(4000.0)));
+    assert!(climbs.iter().all(|command| command.id.as_str().starts_with("climb") && command.value == 4000.0));
     let mut commands = [climbs, descents].concat();
     assert!(commands.iter().all(|command| command.state == CommandState::Executed));
     commands.sort_by_key(|command| command.executed_frame);
-    assert!(commands.iter().map(|command| command.position.unwrap()).eq(1..=20));
+    assert!(commands.iter().map(|command| command.position.unwrap()).is_sorted_by(|earlier, later| earlier < later));
 
     let last = &commands[19];
     let detail = wait_until("a report after the last command", || {
         let detail: Value = fleet.client.fetch_json("/v1/aircraft/0").unwrap();
         (detail["applied_frame"].as_u64() >= last.executed_frame).then_some(detail)
     });
-    assert_eq!(detail["setpoints"]["altitude_m"], f64::from(last.value.unwrap()));
+    assert_eq!(detail["setpoints"]["altitude_m"], last.value.as_f64().unwrap());
     assert!(detail["samples"]["altitude_m"].is_number(), "{detail}");
     let page: HistoryPage = fleet.client.fetch_json("/v1/commands?search=climb&state=executed&limit=7").unwrap();
     assert_eq!((page.commands.len(), page.commands[0].id.as_str()), (7, "climb-9"));
@@ -174,7 +174,7 @@ fn issue_time_in_the_future_is_an_error_only_for_a_new_command() {
     let fleet = Fleet::start_processes(1);
     let command = fleet.run_uplink(0, "drop", "release-cargo", None);
     let submit_command = |id| {
-        let issued_at_ms = Some(gerrow_gateway::api::read_unix_time_ms() + 600_000);
+        let issued_at_ms = Some(gerrow_journal::read_unix_time_ms() + 600_000);
         let request = CommandRequest { issued_at_ms, ..create_request(id, "release-cargo", None) };
         fleet.client.submit_command(0, &request, TIMEOUT)
     };

@@ -1,12 +1,11 @@
 //! A gateway that restarts on a stale or empty disk, alone or with others.
 
-use std::fs;
 use std::path::Path;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
-use gerrow_gateway::api::{AlertLevel, Command, CommandRequest, EventPage};
-use gerrow_gateway::client::{Client, ClientError};
+use gerrow_api::client::{Client, ClientError};
+use gerrow_api::{AlertLevel, Command, CommandRequest, EventPage, GatewayInfo};
 use gerrow_record::{CommandState, Process, Topology};
 use rustix::process::{Signal, kill_process};
 
@@ -38,8 +37,15 @@ fn restore_journal_and_devices(data: &Path, backups: &Path) {
     }
 }
 
-pub fn create_generated_request(id: &str, action: &str) -> CommandRequest {
-    CommandRequest { is_new_id: true, ttl_ms: Some(60_000), ..create_request(id, action, None) }
+pub fn create_generated_request(fleet: &Fleet, name: &str, action: &str) -> CommandRequest {
+    let id_prefix = wait_until("the prefix", || fleet.client.fetch_json::<GatewayInfo>("/v1/gateway").ok()?.id_prefix);
+    CommandRequest { ttl_ms: Some(60_000), ..create_request(&(id_prefix + name), action, None) }
+}
+
+fn wait_until_unreachable(fleet: &Fleet) {
+    wait_until("the aircraft's silence", || {
+        (serde_json::json!(fleet.get_aircraft(0).mode) == "unreachable").then_some(())
+    });
 }
 
 /// Repeats the request until its command is final.
@@ -84,20 +90,20 @@ fn forgotten_id_with_another_body_or_aircraft_is_a_conflict() {
 
 /// P2
 #[test]
-fn unreachable_aircraft_takes_a_generated_id_but_no_typed_one_after_a_start() {
+fn aircraft_takes_no_command_until_it_is_heard_after_a_start() {
     let fleet = Fleet::start_processes(1);
     let executed = fleet.run_uplink(0, "drop", "release-cargo", None);
     let pause = fleet.pause_processes(0, &Topology::ONE_LANE.iter_onboard().collect::<Vec<_>>());
     fleet.replace_gateway(remove_directory);
     let typed = create_request("drop", "release-cargo", None);
     assert!(assert_unproven(&fleet, &typed).contains("has not reported its mark"));
-    let generated = create_generated_request("generated", "cut-fuel-valve");
-    fleet.client.submit_command(0, &generated, Duration::ZERO).unwrap();
+    let generated = create_generated_request(&fleet, "generated", "cut-fuel-valve");
+    assert!(assert_unproven(&fleet, &generated).contains("has not heard the aircraft"));
     assert_eq!(get_http_status(fleet.client.waive_gap(0, Process::CARGO)), 409);
     drop(pause);
     assert_eq!(wait_until_final(&fleet, &typed).executed_frame, executed.executed_frame);
-    let has_cut = wait_until_final(&fleet, &generated).state == CommandState::Executed;
-    assert_eq!(fleet.check_record()["commands"]["executed"], 1 + u64::from(has_cut));
+    assert_eq!(wait_until_final(&fleet, &generated).state, CommandState::Executed);
+    assert_eq!(fleet.check_record()["commands"]["executed"], 2);
 }
 
 /// P2: only the controllers remember.
@@ -138,7 +144,7 @@ fn gateway_that_loses_its_disk_together_with_the_devices_recovers_every_outcome(
             }
         });
         // It forks the chain, since it waits for no record.
-        let generated = wait_until_final(&fleet, &create_generated_request("generated", "release-cargo"));
+        let generated = wait_until_final(&fleet, &create_generated_request(&fleet, "generated", "release-cargo"));
         requests[4].issued_at_ms = None;
         assert_eq!(list_outcomes(&requests), outcomes);
         fleet.restart_gateway(false);
@@ -185,7 +191,7 @@ fn gap_is_shown_and_blocks_only_the_typed_ids_of_its_actuator_until_it_is_waived
         wait_until("the gap", || has_gap(&fleet).then_some(()));
         assert!(assert_unproven(&fleet, &typed).contains("`gerrow waive 0 actuator:cargo`"));
         assert_eq!(
-            wait_until_final(&fleet, &create_generated_request(id, "release-cargo")).state,
+            wait_until_final(&fleet, &create_generated_request(&fleet, id, "release-cargo")).state,
             CommandState::Executed
         );
         fleet.replace_gateway(|_| {});
@@ -212,10 +218,8 @@ fn gap_is_shown_and_blocks_only_the_typed_ids_of_its_actuator_until_it_is_waived
     fleet.replace_gateway(|_| {});
     assert_eq!(fleet.run_uplink(0, "typed", "release-cargo", None).state, CommandState::Executed);
 
-    let path = fleet.directory.path().join("tokens.json");
-    let token =
-        fleet.run_client(&["token", "add", "pilot", "--rights", "command", "--token-file", path.to_str().unwrap()]);
-    let client = Client::new(&fleet.address, Some(&format_output(&token)));
+    fleet.require_tokens();
+    let client = Client::new(&fleet.address, Some(&fleet.run_token(&["add", "pilot", "--rights", "command"])));
     assert_eq!(get_http_status(client.waive_gap(0, Process::CARGO)), 403);
 }
 
@@ -304,8 +308,7 @@ fn queued_command_of_a_stale_journal_is_unknown_while_its_aircraft_is_unreachabl
     let (backup_directory, [request, _]) = (fleet.directory.path().join("backup"), create_open_requests());
     let onboard: Vec<_> = Topology::ONE_LANE.iter_onboard().map(|process| fleet.get_pid(0, process)).collect();
     let pause = Pause::new(onboard.clone());
-    fleet.replace_gateway(|_| {});
-    let request = CommandRequest { is_new_id: true, ..request };
+    wait_until_unreachable(&fleet);
     assert_eq!(fleet.client.submit_command(0, &request, Duration::ZERO).unwrap().state, CommandState::Queued);
     fleet.replace_gateway(|directory| copy_directory(directory, &backup_directory));
     drop(pause);
@@ -329,11 +332,11 @@ fn queued_command_of_a_stale_journal_is_unknown_while_its_aircraft_is_unreachabl
 fn cancellation_is_stored_while_the_state_of_its_command_is_unconfirmed() {
     let fleet = Fleet::start_processes(1);
     let pause = fleet.pause_processes(0, &Topology::ONE_LANE.iter_onboard().collect::<Vec<_>>());
-    fleet.replace_gateway(|_| {});
-    let request = create_generated_request("drop", "release-cargo");
+    wait_until_unreachable(&fleet);
+    let request = create_generated_request(&fleet, "drop", "release-cargo");
     fleet.client.submit_command(0, &request, Duration::ZERO).unwrap();
     fleet.replace_gateway(|_| {});
-    assert_eq!(fleet.run_client(&["cancel", "drop", "--timeout-ms", "1"]).status.code(), Some(3));
+    assert_eq!(fleet.run_client(&["cancel", &request.id, "--timeout-ms", "1"]).status.code(), Some(3));
     drop(pause);
     assert_eq!(wait_until_final(&fleet, &request).reason.as_deref(), Some("cancelled"));
 }
@@ -350,7 +353,10 @@ fn command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome() {
         // The device's proven mark lets the command resume.
         assert_eq!(command.state, CommandState::Executed, "{:?}: {:?}", command.id, command.reason);
         fleet.wait_until_flying();
-        assert_eq!(fleet.run_uplink(0, "later", &request.action, request.value).state, CommandState::Executed);
+        assert_eq!(
+            fleet.run_uplink(0, "later", &request.action, request.value.as_f64().map(|value| value as f32)).state,
+            CommandState::Executed
+        );
         assert_eq!(fleet.check_record()["commands"]["executed"], 2);
     }
 }
@@ -388,7 +394,7 @@ fn stale_journal_learns_the_outcomes_that_it_lacks_and_repeats_nothing() {
 #[test]
 fn fetched_setpoint_keeps_its_operator_and_times_and_supersedes_an_older_one() {
     let fleet = Fleet::start_processes(1);
-    let later_ms = gerrow_gateway::api::read_unix_time_ms();
+    let later_ms = gerrow_journal::read_unix_time_ms();
     let create_heading = |id, issued_at_ms| CommandRequest {
         issued_at_ms: Some(issued_at_ms),
         ttl_ms: Some(120_000),

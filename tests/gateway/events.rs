@@ -1,3 +1,4 @@
+use gerrow_api::changes::{ChangeRequest, FleetChange};
 use gerrow_record::Process;
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
@@ -93,12 +94,16 @@ fn stream_reports_a_restored_setpoint() {
 fn every_described_path_is_served_and_every_alert_names_a_metric() {
     let fleet = Fleet::start_processes(1);
     fleet.run_uplink(0, "command-id-7", "set-heading", Some(1.0));
+    let change = FleetChange::AddAircraft;
+    fleet.client.submit_change(&ChangeRequest { id: "command-id-7".into(), change, revision: None }).unwrap();
     let description: Value = fleet.client.fetch_json("/openapi.json").unwrap();
     for (path, item) in description["paths"].as_object().unwrap() {
         if item["get"].is_object() && path != "/v1/events" {
             let path = path.replace("{aircraft}", "0").replace("{id}", "command-id-7");
             let path = if path == "/v1/command" { format!("{path}?id=command-id-7") } else { path };
-            assert_eq!(fleet.send_request(&format!("GET {path}"), "", "").0, 200, "{path}");
+            // The operator `loopback` is no admin.
+            let expected = if path == "/v1/operators" { 403 } else { 200 };
+            assert_eq!(fleet.send_request(&format!("GET {path}"), "", "").0, expected, "{path}");
         }
     }
     for reference in description.to_string().split("\"$ref\":\"#").skip(1) {

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::{self, Child, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use gerrow_gateway::api::{self, Aircraft, Command, CommandRequest};
-use gerrow_gateway::client::{Client, ClientError};
-use gerrow_protocol::uplink::AircraftMode;
+use gerrow_api::client::{Client, ClientError};
+use gerrow_api::{self as api, Aircraft, Command, CommandRequest};
 use gerrow_record::Process;
+use gerrow_uplink::AircraftMode;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -111,6 +111,25 @@ impl Fleet {
         let is_match =
             |pid: &&str| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(suffix.as_bytes()));
         Pid::from_raw(children.split_whitespace().find(is_match).unwrap().parse().unwrap()).unwrap()
+    }
+
+    /// Restarts the gateway beside an earlier release's token file, which makes it require tokens.
+    pub fn require_tokens(&self) {
+        File::create(self.directory.path().join("tokens.json")).unwrap();
+        kill_process(self.get_gateway_pid(), Signal::KILL).unwrap();
+        wait_until("the gateway to require a token", || {
+            let reply = self.client.fetch_json::<api::Fleet>("/v1/aircraft");
+            matches!(reply, Err(ClientError::Status { status: 401, .. })).then_some(())
+        });
+    }
+
+    /// Runs `gerrow token` through the local socket, and returns its output.
+    #[track_caller]
+    pub fn run_token(&self, arguments: &[&str]) -> String {
+        let directory = self.directory.path().to_str().unwrap();
+        let output = self.run_client(&[&["token"], arguments, &["--data-directory", directory]].concat());
+        assert!(output.status.success(), "{}", format_output(&output));
+        format_output(&output).trim().to_owned()
     }
 
     pub fn get_journal_directory(&self) -> PathBuf {
@@ -234,7 +253,7 @@ impl Drop for Pause {
 }
 
 pub fn create_request(id: &str, action: &str, value: Option<f32>) -> CommandRequest {
-    CommandRequest { id: id.into(), action: action.into(), value, ..Default::default() }
+    CommandRequest { id: id.into(), action: action.into(), value: value.into(), ..Default::default() }
 }
 
 pub fn get_http_status<T>(result: Result<T, ClientError>) -> u16 {

@@ -1,6 +1,7 @@
 //! Stored events, alerts and telemetry.
 
-use gerrow_gateway::api::{AircraftEvent, EventKind, EventPage, Telemetry, read_unix_time_ms};
+use gerrow_api::{AircraftEvent, EventKind, EventPage, Telemetry};
+use gerrow_journal::read_unix_time_ms;
 use gerrow_record::Process;
 use rustix::process::{Signal, kill_process};
 

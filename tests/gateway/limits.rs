@@ -56,10 +56,11 @@ fn flood_is_refused_and_holds_up_neither_a_fuel_cut_nor_another_aircraft() {
 #[test]
 fn burst_that_exceeds_the_slots_waits_and_executes_in_order() {
     let fleet = Fleet::start_processes(1);
+    let mut last_position = None;
     for index in 0..256 {
         let request = create_request(&index.to_string(), "set-heading", Some(index as f32));
         let command = fleet.client.submit_command(0, &request, Duration::ZERO).unwrap();
-        assert_eq!(command.position, Some(index + 1));
+        assert!(command.position > std::mem::replace(&mut last_position, command.position));
     }
     assert_eq!(fleet.run_uplink(0, "last", "set-heading", Some(2.0)).state, CommandState::Executed);
     assert!(fleet.send_request("GET /v1/commands?state=refused", "", "").1.contains(r#""commands":[]"#));

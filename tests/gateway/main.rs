@@ -1,6 +1,7 @@
 //! The gateway's API and command-line clients, against the real processes of `gerrow up`.
 
 mod access;
+mod batch;
 mod clients;
 mod command_line;
 mod commands;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use gerrow_gateway::api::HistoryPage;
+use gerrow_api::{CommandRequest, HistoryPage};
 use gerrow_record::{CommandState, Topology};
 
-use crate::disks::{copy_directory, create_generated_request, remove_directory};
-use crate::fleet::{Fleet, Pause, TIMEOUT};
+use crate::disks::{copy_directory, remove_directory};
+use crate::fleet::{Fleet, Pause, TIMEOUT, create_request};
 use crate::wait::wait_until;
 
 /// Returns the states on the first page that the gateway serves for `query`.
@@ -20,6 +20,10 @@ fn list_replayed_states(fleet: &Fleet) -> Vec<serde_json::Value> {
     replay.filter(|event| event.name == "command").map(|event| event.data["state"].clone()).collect()
 }
 
+fn create_release() -> CommandRequest {
+    CommandRequest { ttl_ms: Some(60_000), ..create_request("drop", "release-cargo", None) }
+}
+
 fn pause_aircraft(fleet: &Fleet) -> Pause {
     fleet.pause_processes(0, &Vec::from_iter(Topology::ONE_LANE.iter_onboard()))
 }
@@ -27,7 +31,7 @@ fn pause_aircraft(fleet: &Fleet) -> Pause {
 /// The aircraft stays paused until the result is dropped.
 fn restart_with_open_command(fleet: &Fleet) -> Pause {
     let pause = pause_aircraft(fleet);
-    fleet.client.submit_command(0, &create_generated_request("drop", "release-cargo"), Duration::ZERO).unwrap();
+    fleet.client.submit_command(0, &create_release(), Duration::ZERO).unwrap();
     fleet.replace_gateway(|_| {});
     pause
 }
@@ -36,7 +40,7 @@ fn restart_with_open_command(fleet: &Fleet) -> Pause {
 fn history_and_replay_of_a_stale_or_empty_journal_have_every_outcome() {
     let fleet = Fleet::start_processes(1);
     let (backup, pause) = (fleet.directory.path().join("backup"), pause_aircraft(&fleet));
-    let request = create_generated_request("drop", "release-cargo");
+    let request = create_release();
     let id = fleet.client.submit_command(0, &request, Duration::ZERO).unwrap().id;
     let gateway_pause = Pause::new(vec![fleet.get_gateway_pid()]);
     copy_directory(&fleet.get_journal_directory(), &backup);
@@ -98,12 +102,21 @@ fn history_of_an_empty_journal_has_the_commands_of_an_unreachable_aircraft() {
 }
 
 #[test]
-#[should_panic(expected = "commands_total has fallen")]
-fn command_counts_survive_the_loss_of_the_journal() {
+fn command_counts_start_at_0_after_the_loss_of_the_journal() {
     let fleet = Fleet::start_processes(1);
+    let read_metrics = || {
+        let (_, text) = fleet.send_request("GET /metrics", "", "");
+        let read_sample = |name| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
+        ["gerrow_command_counts_start_time_seconds", "gerrow_commands_total{state=\"executed\"}"].map(read_sample)
+    };
     assert_eq!(fleet.run_uplink(0, "drop", "release-cargo", None).state, CommandState::Executed);
+    let [first_start_s, executed_count] = read_metrics();
+    assert_eq!(executed_count, Some(1.0));
     fleet.restart_gateway(false);
     assert_eq!(list_states(&fleet, "search=drop"), [CommandState::Executed]);
-    let (_, metrics) = fleet.send_request("GET /metrics", "", "");
-    assert!(metrics.contains("commands_total{state=\"sent\"} 1\n"), "commands_total has fallen");
+    let [start_s, executed_count] = read_metrics();
+    assert_eq!(executed_count, Some(0.0), "the fetched command counts as a new one");
+    assert!(start_s > first_start_s);
+    assert_eq!(fleet.run_uplink(0, "second", "release-cargo", None).state, CommandState::Executed);
+    assert_eq!(read_metrics(), [start_s, Some(1.0)]);
 }

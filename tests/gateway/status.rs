@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use gerrow_gateway::api::{AlertLevel, EventPage};
-use gerrow_protocol::uplink::Health;
+use gerrow_api::{AlertLevel, EventPage};
 use gerrow_record::Process;
+use gerrow_uplink::Health;
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 
 use crate::fleet::{Fleet, create_request};

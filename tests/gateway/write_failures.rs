@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use gerrow_gateway::api::{Aircraft, CommandRequest};
-use gerrow_gateway::client::ClientError;
-use gerrow_protocol::uplink::AircraftMode;
+use gerrow_api::client::ClientError;
+use gerrow_api::{Aircraft, CommandRequest};
 use gerrow_record::CommandState;
+use gerrow_uplink::AircraftMode;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
@@ -56,6 +56,6 @@ fn gateway_that_starts_on_a_full_disk_serves_reads_and_later_takes_commands() {
     let gateway_pid = fleet.get_gateway_pid();
     [supervisor_pid, gateway_pid].into_iter().for_each(|pid| limit_file_size(pid, None));
     wait_until("the restart", || rustix::process::test_kill_process(gateway_pid).err());
-    let has_executed = |command: &gerrow_gateway::api::Command| command.state == CommandState::Executed;
+    let has_executed = |command: &gerrow_api::Command| command.state == CommandState::Executed;
     wait_until("the execution", || fleet.client.submit_command(0, &request, TIMEOUT).ok().filter(has_executed));
 }

@@ -2,8 +2,8 @@
 
 use std::process::Command as ChildCommand;
 
-use gerrow_gateway::api::{AlertLevel, Fleet, ReplicaHealth};
-use gerrow_protocol::uplink::AircraftMode;
+use gerrow_api::{AlertLevel, Fleet, ReplicaHealth};
+use gerrow_uplink::AircraftMode;
 use serde_json::Value;
 
 use super::*;
@@ -16,7 +16,7 @@ impl Group {
     fn set_altitude(&self, index: usize, altitude_m: f32) {
         let (id, action) = (format!("climb-{altitude_m}"), "set-altitude".into());
         let request =
-            CommandRequest { id, action, value: Some(altitude_m), ttl_ms: Some(60_000), ..Default::default() };
+            CommandRequest { id, action, value: altitude_m.into(), ttl_ms: Some(60_000), ..Default::default() };
         let command =
             wait_until("the setpoint", || self.create_client(index).submit_command(0, &request, OUTCOME_TIMEOUT).ok());
         assert_eq!(command.state, CommandState::Executed);

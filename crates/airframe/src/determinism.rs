@@ -5,7 +5,8 @@ use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use gerrow_law::{Law, LawError, Samples, Setpoints, Values};
+use gerrow_law::definition::ValueShape;
+use gerrow_law::{FieldList, Law, LawError, Samples, SettingValues, TableContent, Values};
 use gerrow_record::{CommandAction, Frame};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -13,7 +14,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::SimulatedAirframe;
+use crate::{PhysicsSetup, StandaloneFlight};
 
 const TRACE_VERSION: u32 = 2;
 
@@ -80,9 +81,8 @@ impl TraceFrame {
             let (Ok(first), Ok(second)) = (&self.output, &other.output) else {
                 return Some(format!("the result is {:?} and {:?}", self.output, other.output));
             };
-            let mut fields = law.get_description().output_fields.iter().zip(first.iter().zip(second.iter()));
-            return Some(match fields.find(|(_, (first, second))| first.to_bits() != second.to_bits()) {
-                Some((field, (first, second))) => format!("output.{} is {first:?} and {second:?}", field.name),
+            return Some(match law.get_description().output_fields.find_difference(first, second) {
+                Some((field, first, second)) => format!("output.{} is {first} and {second}", field.name),
                 None => format!("the output has {} and {} fields", first.len(), second.len()),
             });
         }
@@ -117,7 +117,7 @@ fn find_difference(path: &str, first: &Value, second: &Value) -> Option<String> 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StepArguments {
     samples: Samples,
-    setpoints: Setpoints,
+    setpoints: SettingValues,
     last_output: Values,
     /// `None` in the first frame and after a reset.
     state: Option<Vec<u8>>,
@@ -138,13 +138,13 @@ impl StepArguments {
     }
 }
 
-/// Flies a law on the built-in airframe, with random commands, absent samples and resets.
+/// Flies a law on its physics, with random commands, absent samples and resets.
 pub struct TraceRecorder<'a> {
     law: &'a dyn Law,
-    airframe: SimulatedAirframe,
+    airframe: StandaloneFlight,
     random: Xoshiro256PlusPlus,
     frame: Frame,
-    setpoints: Setpoints,
+    setpoints: SettingValues,
     last_output: Values,
     /// `None` before the first frame and after a reset.
     state: Option<Vec<u8>>,
@@ -163,10 +163,10 @@ impl<'a> TraceRecorder<'a> {
         let description = law.get_description();
         Ok(Self {
             law,
-            airframe: SimulatedAirframe::new(description, seed, 0, Frame(0))?,
+            airframe: StandaloneFlight::new(PhysicsSetup::from_law(law), seed, 0)?,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             frame: Frame(0),
-            setpoints: description.initial_setpoints,
+            setpoints: description.initial_settings.into(),
             last_output: description.safe_output.clone(),
             state: None,
             repeats_frames,
@@ -188,7 +188,7 @@ impl<'a> TraceRecorder<'a> {
             let is_present = sensor_index == present_index || !self.random.random_bool(ABSENCE_PROBABILITY);
             is_present.then(|| self.airframe.read_sample(self.frame, sensor_index))
         });
-        let (setpoints, last_output) = (self.setpoints, self.last_output.clone());
+        let (setpoints, last_output) = (self.setpoints.clone(), self.last_output.clone());
         let arguments = StepArguments { samples, setpoints, last_output, state: self.state.clone() };
         if self.repeats_frames {
             arguments.compute_frame(self.law);
@@ -231,23 +231,33 @@ impl<'a> TraceRecorder<'a> {
         Ok(None)
     }
 
-    /// Sets only what the gateway accepts: the law's envelope, given the other setpoints.
+    /// Sets only what the gateway accepts: the law's envelope, and no conflict with the other settings.
     fn execute_random_command(&mut self) {
-        let action = CommandAction::ALL[self.random.random_range(0..CommandAction::ALL.len())];
-        let envelope = self.law.get_description().envelope;
-        let Setpoints { altitude_m, heading_deg, airspeed_m_s } = &mut self.setpoints;
-        let (value, min, max) = match action {
-            CommandAction::SetAltitude => {
-                (altitude_m, envelope.min.altitude_m, envelope.compute_max_altitude_m(*airspeed_m_s))
+        let actions = Vec::from_iter(CommandAction::iter_all());
+        let action = actions[self.random.random_range(0..actions.len())];
+        let (law, definition) = (self.law.get_description(), action.get_definition());
+        let (mut words, mut tables) = (self.setpoints.words, self.setpoints.tables.to_vec());
+        let range = law.envelope.compute_range(definition, Some(words.find_setpoints(&law.definition)));
+        let value = match (range, definition.shape) {
+            (Some(range), _) if range.is_empty() => return,
+            (Some(range), _) => self.random.random_range(range).into(),
+            (None, ValueShape::Table { max_row_count }) => {
+                let row_indexes = 0..self.random.random_range(0..=max_row_count);
+                let table = TableContent::new(
+                    row_indexes.flat_map(|_| definition.draw_row(|| self.random.random()).to_vec()).collect(),
+                );
+                tables.push(table.clone());
+                table.get_digest().into()
             }
-            CommandAction::SetHeading => (heading_deg, envelope.min.heading_deg, envelope.max.heading_deg),
-            CommandAction::SetAirspeed => {
-                (airspeed_m_s, envelope.compute_min_airspeed_m_s(*altitude_m), envelope.max.airspeed_m_s)
-            }
-            _ => return self.airframe.apply_action(self.frame, action),
+            (None, _) => definition.draw_row(|| self.random.random()),
         };
-        if min <= max {
-            *value = self.random.random_range(min..=max);
+        let Some(index) = action.get_setpoint_index() else {
+            return self.airframe.apply_action(self.frame, action, &value);
+        };
+        words.set_value(index, &value);
+        let settings = SettingValues::new(words, |digest| tables.iter().find(|table| table.get_digest() == digest));
+        if law.definition.find_conflict(&settings).is_none() {
+            self.setpoints = settings;
         }
     }
 }

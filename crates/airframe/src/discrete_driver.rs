@@ -4,15 +4,14 @@ use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use gerrow_law::FRAME_NS;
-use gerrow_law::driver::{
-    Closure, DiscreteActuation, DiscreteDriver, DiscreteOperation, DiscreteReply, DiscreteRequest, RequestId,
-};
+use gerrow_law::discrete::{DiscreteReply, DiscreteRequest};
+use gerrow_law::driver::DiscreteDriver;
+use gerrow_physics::ClockReading;
 use gerrow_record::Process;
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::{DatagramSocket, bind_socket};
 use serde::{Deserialize, Serialize};
 
-use crate::clock_reading::ClockReading;
 use crate::network::{DeviceKey, Header, Item, MAX_DATAGRAM_BYTES, encode_item, open_datagram, seal_datagram};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,9 +27,7 @@ pub struct UdpDiscreteDriver {
     aircraft: u32,
     process: Process,
     socket: DatagramSocket,
-    /// The latest request, and when it was first sent.
-    request: Option<(RequestId, i64)>,
-    /// With the token of the same reply. A device whose host has rebooted has another clock, and other tokens.
+    /// With the boot of the device process. One whose host has rebooted has another clock.
     reading: Option<(u64, ClockReading)>,
 }
 
@@ -39,13 +36,7 @@ impl UdpDiscreteDriver {
         let socket = bind_socket(config.local_address)?;
         // The kernel then drops a flood from any other address. This fails only while the device has no route.
         let _ = socket.connect(config.device_address);
-        Ok(Self { config, aircraft, process, socket, request: None, reading: None })
-    }
-
-    /// Returns a time on the device's clock that is not after the deadline, if a reading allows that.
-    fn convert_deadline_ns(&self, fencing_token: u64, deadline_ns: i64) -> Option<i64> {
-        let (_, reading) = self.reading.filter(|&(reading_token, _)| reading_token == fencing_token)?;
-        Some(reading.convert_time_ns(deadline_ns))
+        Ok(Self { config, aircraft, process, socket, reading: None })
     }
 }
 
@@ -58,14 +49,13 @@ impl AsFd for UdpDiscreteDriver {
 impl DiscreteDriver for UdpDiscreteDriver {
     fn send_request(&mut self, request: &DiscreteRequest) {
         let mut request = request.clone();
-        if let DiscreteOperation::Execute(DiscreteActuation { fencing_token, deadline_ns, .. })
-        | DiscreteOperation::Mark(Some(Closure { fencing_token, deadline_ns, .. })) = &mut request.operation
-        {
-            // Without a reading, the earliest deadline makes the device decline, and its reply brings one.
-            *deadline_ns = self.convert_deadline_ns(*fencing_token, *deadline_ns).unwrap_or(i64::MIN);
+        // Without a reading, the device takes every deadline for past, and its reply brings one.
+        if let Some((deadline_ns, (_, reading))) = request.operation.get_deadline_mut().zip(self.reading) {
+            *deadline_ns = reading.convert_time_ns(*deadline_ns);
         }
-        self.request = self.request.filter(|(id, _)| *id == request.id).or(Some((request.id, read_monotonic_ns())));
-        let (mut items, header) = (Vec::new(), Header::Actuator { aircraft: self.aircraft, process: self.process });
+        let (aircraft, process, device_boot) = (self.aircraft, self.process, self.reading.map(|(boot, _)| boot));
+        let header = Header::Actuator { aircraft, process, sent_ns: read_monotonic_ns(), device_boot };
+        let mut items = Vec::new();
         encode_item(self.aircraft, &Item::Request(request), &mut items);
         let _ = self.socket.send_to(&seal_datagram(&self.config.key, header, &items), self.config.device_address);
     }
@@ -74,15 +64,14 @@ impl DiscreteDriver for UdpDiscreteDriver {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
             let byte_count = self.socket.recv(&mut buffer).ok()?;
-            if let Some((Header::Device { sent_ns }, mut items)) =
+            if let Some((Header::Device { boot, sent_ns, echo_ns }, mut items)) =
                 open_datagram(&buffer[..byte_count], &|_| Some(self.config.key))
                 && let Some((_, Item::Reply(reply))) = items.next()
             {
                 let host_ns = read_monotonic_ns();
                 // A slow round trip gives a safe deadline too, but it would misdate the execution by over a frame.
-                if self.request.is_some_and(|(id, first_sent_ns)| id == reply.id && host_ns - first_sent_ns < FRAME_NS)
-                {
-                    self.reading = Some((reply.fencing_token, ClockReading { remote_ns: sent_ns, local_ns: host_ns }));
+                if (0..FRAME_NS).contains(&host_ns.saturating_sub(echo_ns)) {
+                    self.reading = Some((boot, ClockReading { remote_ns: sent_ns, local_ns: host_ns }));
                 }
                 return Some(reply);
             }

@@ -1,34 +1,36 @@
 //! The part of the surface's memory that changes in each frame. It is stored beside the checkpoint in the host's memory, so
-//! that a restarted surface counts no applied frame as missed.
+//! that a restarted surface continues its counter of missed frames.
 
-use gerrow_law::surface::{Summary, SurfaceMemory};
+use gerrow_device_store::Version;
+use gerrow_law::surface::{MissedFrames, Summary, SurfaceMemory};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{Checkpoint, Version};
-
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct LastOutput {
+pub struct LastOutput {
     /// The version of the checkpoint that precedes this output.
     pub checkpoint_version: Version,
     /// These are as in [`SurfaceMemory`].
     pub revision: u64,
     pub summary: Summary,
-    pub missed_count: u64,
+    pub missed_frames: MissedFrames,
 }
 
 impl LastOutput {
-    pub fn from_memory(memory: &SurfaceMemory, checkpoint_version: Version) -> Option<Self> {
-        let &SurfaceMemory { revision, summary, missed_count, .. } = memory;
-        Some(Self { checkpoint_version, revision, summary: summary?, missed_count })
+    pub fn from_memory(
+        memory: &SurfaceMemory,
+        missed_frames: Option<MissedFrames>,
+        checkpoint_version: Version,
+    ) -> Option<Self> {
+        let &SurfaceMemory { revision, summary, .. } = memory;
+        Some(Self { checkpoint_version, revision, summary: summary?, missed_frames: missed_frames? })
     }
 
-    /// Does nothing unless `checkpoint` precedes this output and has its revision, and so its setpoint commands.
-    pub fn update_checkpoint(&self, checkpoint: &mut Checkpoint) {
-        if let Some(memory) = &mut checkpoint.surface
-            && (checkpoint.version, memory.revision) == (self.checkpoint_version, self.revision)
-        {
+    /// Does nothing unless `memory` is of the checkpoint that precedes this output, and has its revision, and so its setpoint
+    /// commands.
+    pub fn update_memory(&self, checkpoint_version: Version, memory: &mut SurfaceMemory) {
+        if (checkpoint_version, memory.revision) == (self.checkpoint_version, self.revision) {
             memory.epoch = memory.epoch.max(self.summary.epoch);
-            (memory.summary, memory.missed_count) = (Some(self.summary), self.missed_count);
+            memory.summary = Some(self.summary);
         }
     }
 }

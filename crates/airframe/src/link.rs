@@ -5,32 +5,32 @@
 //!
 //! P4: an output's arrival is a reading of the host's clock that is taken *after* the output is published, by the
 //! driver or, if that has not happened yet, by the device. A pause at any instruction can make it later, and never
-//! earlier (journal/airframe-link.md).
+//! earlier (journal/decisions/airframe-link.md).
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
-use gerrow_law::LawDescription;
-use gerrow_law::surface::{MAX_LANE_COUNT, Summary, SurfaceReport, SurfaceRequest};
-use gerrow_record::Event;
+use gerrow_device_store::Snapshot;
+use gerrow_law::Values;
+use gerrow_law::driver::StorageHealth;
+use gerrow_law::surface::{MAX_LANE_COUNT, SurfaceReport, SurfaceRequest, SurfacesActuation};
 use gerrow_runtime::SharedMemory;
 use gerrow_runtime::clock::read_monotonic_ns;
-use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{Checkpoint, SLOT_BYTES};
+use crate::checkpoint::SLOT_BYTES;
 use crate::last_output::LastOutput;
 use crate::mailbox::{Encoding, Mailbox};
-use crate::signals::{Controls, FieldMapping, Quantities, UnknownField};
 
 /// Sensors repeat the last quantities for this long, so that a stall of the airframe's machine costs no frame.
 const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
 
 /// Holds the expiry and the quantities.
-type QuantitiesMailbox<'a> = Mailbox<'a, 64>;
-type ReportMailbox<'a> = Mailbox<'a, 1744>;
+type QuantitiesMailbox<'a> = Mailbox<'a, 208>;
+type ReportMailbox<'a> = Mailbox<'a, 2040>;
 type CheckpointMailbox<'a> = Mailbox<'a, SLOT_BYTES>;
-type LastOutputMailbox<'a> = Mailbox<'a, 224>;
-type RequestMailbox<'a> = Mailbox<'a, 240>;
-type OutputEncoding = Encoding<192>;
+type LastOutputMailbox<'a> = Mailbox<'a, 488>;
+type RequestMailbox<'a> = Mailbox<'a, 528>;
+type OutputEncoding = Encoding<632>;
 
 // A lane's ring has the counts of written and of read outputs, and then the slots.
 const RING_HEADER_WORD_COUNT: usize = 2;
@@ -43,38 +43,18 @@ const LANE_WORD_COUNT: usize =
 // The index of each part's first word, after the quantities.
 const REPORT_INDEX: usize = QuantitiesMailbox::WORD_COUNT;
 const CHECKPOINT_INDEX: usize = REPORT_INDEX + ReportMailbox::WORD_COUNT;
-const HOST_STOP_INDEX: usize = CHECKPOINT_INDEX + CheckpointMemory::WORD_COUNT;
-const DISK_FAILURE_INDEX: usize = HOST_STOP_INDEX + 1;
-const LANES_INDEX: usize = DISK_FAILURE_INDEX + 1;
+const STORAGE_HEALTH_INDEX: usize = CHECKPOINT_INDEX + CheckpointMemory::WORD_COUNT;
+const REPLICATED_VERSION_INDEX: usize = STORAGE_HEALTH_INDEX + 1;
+const LANES_INDEX: usize = REPLICATED_VERSION_INDEX + 1;
 
 /// The size of a link's memory.
 pub const LINK_BYTES: usize = 8 * (LANES_INDEX + MAX_LANE_COUNT * LANE_WORD_COUNT);
 
-/// An actuation, with its output in the airframe's controls.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct LaneOutput {
-    pub fencing_token: u64,
-    pub summary: Summary,
-    pub controls: Controls,
-    pub deadline_ns: i64,
-}
-
-/// P4: the check of a lane's device. Returns whether it accepts the output, and its event for the time `arrival_ns`.
-pub(crate) fn check_arrival(
-    &Summary { frame, digest, .. }: &Summary,
-    deadline_ns: i64,
-    arrival_ns: i64,
-) -> (bool, Event) {
-    match u64::try_from(arrival_ns.saturating_sub(deadline_ns)) {
-        Ok(late_ns) => (false, Event::OutputDiscarded { frame, late_us: late_ns / 1000 }),
-        Err(_) => (true, Event::OutputAccepted { frame, digest }),
-    }
-}
-
 /// What a lane's device finds in its ring.
+#[expect(clippy::large_enum_variant, reason = "the largest variant is the one that each frame uses")]
 pub(crate) enum Arrival {
     Output {
-        output: LaneOutput,
+        output: SurfacesActuation,
         arrival_ns: i64,
     },
     /// The lane overwrote this many outputs before the device ran.
@@ -88,25 +68,24 @@ pub(crate) enum Arrival {
 #[derive(Clone, Debug)]
 pub struct AirframeLink {
     memory: SharedMemory,
-    pub(crate) mapping: FieldMapping,
 }
 
 impl AirframeLink {
     /// # Panics
     ///
     /// If `memory` has fewer than [`LINK_BYTES`] bytes.
-    pub fn new(memory: SharedMemory, law: &LawDescription) -> Result<Self, UnknownField> {
+    pub fn new(memory: SharedMemory) -> Self {
         assert!(8 * memory.len() >= LINK_BYTES, "memory has {} bytes; expected {LINK_BYTES}", 8 * memory.len());
-        Ok(Self { memory, mapping: FieldMapping::new(law)? })
+        Self { memory }
     }
 
-    /// Returns the true values, or `None` while the airframe has no current ones.
-    pub fn read_quantities(&self) -> Option<Quantities> {
+    /// Returns the true value of each of the law's sensor fields, or `None` while the airframe has no current ones.
+    pub fn read_quantities(&self) -> Option<Values> {
         let (expiry_ns, quantities): (i64, _) = (Mailbox(&self.memory) as QuantitiesMailbox).read_value()?;
         Option::filter(quantities, |_| read_monotonic_ns() < expiry_ns)
     }
 
-    pub(crate) fn write_quantities(&self, now_ns: i64, quantities: Option<Quantities>) {
+    pub(crate) fn write_quantities(&self, now_ns: i64, quantities: Option<Values>) {
         (Mailbox(&self.memory) as QuantitiesMailbox).write_value(&(now_ns + MAX_QUANTITIES_AGE_NS, quantities));
     }
 
@@ -118,13 +97,25 @@ impl AirframeLink {
         (Mailbox(&self.memory[REPORT_INDEX..]) as ReportMailbox).take_value(seen_version)
     }
 
-    pub(crate) fn set_disk_failing(&self, is_failing: bool) {
-        self.memory[DISK_FAILURE_INDEX].store(is_failing.into(), Ordering::Relaxed);
+    /// Returns the last version of the aircraft's configuration whose move of replicas the airframe has completed.
+    pub fn get_replicated_version(&self) -> u64 {
+        self.memory[REPLICATED_VERSION_INDEX].load(Ordering::Relaxed)
     }
 
-    /// Returns whether the airframe's host fails to write its checkpoint.
-    pub(crate) fn is_disk_failing(&self) -> bool {
-        self.memory[DISK_FAILURE_INDEX].load(Ordering::Relaxed) != 0
+    pub(crate) fn set_replicated_version(&self, version: u64) {
+        self.memory[REPLICATED_VERSION_INDEX].store(version, Ordering::Relaxed);
+    }
+
+    pub(crate) fn set_storage_health(&self, state: StorageHealth) {
+        self.memory[STORAGE_HEALTH_INDEX].store(state as u64, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_storage_health(&self) -> StorageHealth {
+        let word = self.memory[STORAGE_HEALTH_INDEX].load(Ordering::Relaxed);
+        [StorageHealth::Working, StorageHealth::Failing]
+            .into_iter()
+            .find(|&state| state as u64 == word)
+            .unwrap_or(StorageHealth::Unknown)
     }
 
     pub(crate) fn write_request(&self, lane: usize, request: &SurfaceRequest) {
@@ -136,28 +127,11 @@ impl AirframeLink {
     }
 
     /// The supervisor keeps the link while the device process restarts, so the next start finds this without a disk.
-    pub(crate) fn write_checkpoint(&self, checkpoint: &Checkpoint) {
-        CheckpointMemory(&self.memory[CHECKPOINT_INDEX..]).write_checkpoint(checkpoint);
+    pub(crate) fn get_checkpoint_memory(&self) -> CheckpointMemory<'_> {
+        CheckpointMemory(&self.memory[CHECKPOINT_INDEX..])
     }
 
-    pub(crate) fn write_last_output(&self, output: &LastOutput) {
-        CheckpointMemory(&self.memory[CHECKPOINT_INDEX..]).write_last_output(output);
-    }
-
-    pub(crate) fn read_checkpoint(&self) -> Option<Checkpoint> {
-        CheckpointMemory(&self.memory[CHECKPOINT_INDEX..]).read_checkpoint()
-    }
-
-    /// Tells the device process that no process of this host will outlive it. `memory` is that of a link.
-    pub fn announce_host_stop(memory: &SharedMemory) {
-        memory[HOST_STOP_INDEX].store(1, Ordering::SeqCst);
-    }
-
-    pub(crate) fn is_host_stopping(&self) -> bool {
-        self.memory[HOST_STOP_INDEX].load(Ordering::SeqCst) != 0
-    }
-
-    pub(crate) fn write_output(&self, lane: usize, output: &LaneOutput) {
+    pub(crate) fn write_output(&self, lane: usize, output: &SurfacesActuation) {
         self.publish_output(lane, output).store(read_monotonic_ns() as u64, Ordering::Relaxed);
     }
 
@@ -181,7 +155,7 @@ impl AirframeLink {
     }
 
     /// Returns the word for the output's arrival.
-    fn publish_output(&self, lane: usize, output: &LaneOutput) -> &AtomicU64 {
+    fn publish_output(&self, lane: usize, output: &SurfacesActuation) -> &AtomicU64 {
         let ring = self.get_lane(lane);
         let index = ring.write_count.load(Ordering::Relaxed);
         let slot = ring.get_slot(index);
@@ -209,20 +183,20 @@ pub(crate) struct CheckpointMemory<'a>(pub &'a [AtomicU64]);
 impl CheckpointMemory<'_> {
     pub const WORD_COUNT: usize = CheckpointMailbox::WORD_COUNT + LastOutputMailbox::WORD_COUNT;
 
-    pub fn write_checkpoint(&self, checkpoint: &Checkpoint) {
-        (Mailbox(self.0) as CheckpointMailbox).write_value(checkpoint);
+    pub fn write_snapshot(&self, snapshot: &Snapshot) {
+        (Mailbox(self.0) as CheckpointMailbox).write_value(snapshot);
     }
 
     pub fn write_last_output(&self, output: &LastOutput) {
         self.get_output_mailbox().write_value(output);
     }
 
-    pub fn read_checkpoint(&self) -> Option<Checkpoint> {
-        let mut checkpoint = (Mailbox(self.0) as CheckpointMailbox).read_value()?;
-        if let Some(output) = self.get_output_mailbox().read_value::<LastOutput>() {
-            output.update_checkpoint(&mut checkpoint);
-        }
-        Some(checkpoint)
+    pub fn read_snapshot(&self) -> Option<Arc<Snapshot>> {
+        (Mailbox(self.0) as CheckpointMailbox).read_value()
+    }
+
+    pub fn read_last_output(&self) -> Option<LastOutput> {
+        self.get_output_mailbox().read_value()
     }
 
     fn get_output_mailbox(&self) -> LastOutputMailbox<'_> {
@@ -250,31 +224,41 @@ fn decode_arrival(word: u64) -> i64 {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use gerrow_law::create_reference_law;
+    use gerrow_device_store::Version;
+
     use gerrow_law::driver::Mark;
     use gerrow_law::surface::{
-        Closure, Epoch, Execution, FrameFloor, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Surface,
+        Closure, Epoch, Execution, FrameFloor, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Summary, Surface,
         SurfaceMemory,
     };
     use gerrow_record::{Digest, Frame, Sequence};
 
     use super::*;
-    use crate::checkpoint::Version;
+
+    const LARGEST_COUNTER: Option<gerrow_law::surface::MissedFrames> =
+        Some(gerrow_law::surface::MissedFrames { first_frame: Frame(u64::MAX), count: u64::MAX });
 
     const MAX_MARK: Mark = Mark { sequence: Sequence(u64::MAX), digest: Digest([7; 16]) };
 
     fn create_link() -> AirframeLink {
         let memory = SharedMemory::create_private(LINK_BYTES).unwrap();
-        AirframeLink::new(memory, create_reference_law().get_description()).unwrap()
+        AirframeLink::new(memory)
     }
 
     /// All its other numbers have their longest encoding.
-    pub fn create_output(frame: u64) -> LaneOutput {
+    pub fn create_output(frame: u64) -> SurfacesActuation {
         let Mark { sequence, digest } = MAX_MARK;
         let history = SetpointHistory { sequences: [sequence; _], recent: [sequence; _], mark: Some(MAX_MARK) };
-        let setpoints = create_reference_law().get_description().initial_setpoints;
-        let summary = Summary { epoch: Epoch(u64::MAX), frame: Frame(frame), digest, setpoints, history };
-        LaneOutput { fencing_token: u64::MAX, summary, controls: <_>::default(), deadline_ns: i64::MIN }
+        let setpoints = gerrow_law::SettingWords::from_parts(u32::MAX, &[0.0; gerrow_law::SettingWords::CAPACITY]);
+        let retained =
+            postcard::from_bytes(&postcard::to_stdvec(&Some((u32::MAX, &[0.0_f32; 16][..]))).unwrap()).unwrap();
+        let summary = Summary { epoch: Epoch(u64::MAX), frame: Frame(frame), digest, setpoints, history, retained };
+        SurfacesActuation {
+            fencing_token: u64::MAX,
+            summary,
+            output: [0.0; gerrow_law::MAX_FIELD_COUNT].into_iter().collect(),
+            deadline_ns: i64::MIN,
+        }
     }
 
     pub fn create_largest_memory() -> SurfaceMemory {
@@ -291,7 +275,6 @@ pub(crate) mod tests {
             summary: Some(create_output(u64::MAX).summary),
             executions: std::array::from_fn(create_execution).into(),
             mark: Some(MAX_MARK),
-            missed_count: u64::MAX,
             frame_floor: FrameFloor { reserved_frame: Frame(u64::MAX), offset_frames: Some(i64::MIN) },
         }
     }
@@ -300,7 +283,7 @@ pub(crate) mod tests {
     fn largest_values_fit() {
         let (link, memory) = (create_link(), create_largest_memory());
         let (epoch, boot, number) = (memory.epoch, [1; 8], u64::MAX);
-        let closure = Some(Closure { mark: MAX_MARK, deadline_ns: i64::MIN });
+        let closure = Some(Closure { mark: MAX_MARK, deadline_ns: i64::MIN, memory_id: Default::default() });
         let request = SurfaceRequest {
             boot,
             number,
@@ -309,38 +292,45 @@ pub(crate) mod tests {
             marked_through: Frame(u64::MAX),
             seed: memory.summary,
             closure,
+            versions: gerrow_law::surface::LaneVersions { own: number, latest: number },
         };
         let report = SurfaceReport {
             is_mark_unproven: true,
             summary: memory.summary,
-            grants: [Some(LaneGrant { boot, fencing_token: number, answered_number: number }); _],
+            grants: [Some(LaneGrant {
+                boot,
+                fencing_token: number,
+                version: number,
+                received_number: number,
+                answered_number: number,
+            }); _],
             executions: memory.executions.clone(),
+            high_water_mark: memory.mark,
             durable_mark: memory.mark,
             clock_frame: Frame(u64::MAX),
             known_epochs: memory.known_epochs.clone(),
+            missed_frames: LARGEST_COUNTER,
             ..Surface::start(3, None, Freshness::Unproven, u64::MAX).take_report().unwrap()
         };
         link.write_output(2, &create_output(u64::MAX));
         link.write_request(2, &request);
         link.write_report(&report);
-        let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
-        link.write_checkpoint(&Checkpoint { surface: Some(memory.clone()), ..initial });
         assert_eq!((link.take_request(2, &mut 0), link.take_report(&mut 0)), (Some(request), Some(report)));
-        assert_eq!(link.read_checkpoint().unwrap().surface, Some(memory));
     }
 
     #[test]
     fn largest_last_output_updates_only_the_checkpoint_with_its_version_and_revision() {
         let (link, memory) = (create_link(), create_largest_memory());
         let version = Version { generation: u64::MAX, number: u64::MAX, boot: u64::MAX };
-        link.write_last_output(&LastOutput::from_memory(&memory, version).unwrap());
+        link.get_checkpoint_memory()
+            .write_last_output(&LastOutput::from_memory(&memory, LARGEST_COUNTER, version).unwrap());
         for (version, revision, is_updated) in
             [(version, u64::MAX, true), (version, 0, false), (Version::default(), u64::MAX, false)]
         {
-            let stored = SurfaceMemory { revision, epoch: Epoch(0), summary: None, missed_count: 0, ..memory.clone() };
-            let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
-            link.write_checkpoint(&Checkpoint { version, surface: Some(stored.clone()), ..initial });
-            assert_eq!(&link.read_checkpoint().unwrap().surface.unwrap(), if is_updated { &memory } else { &stored });
+            let stored = SurfaceMemory { revision, epoch: Epoch(0), summary: None, ..memory.clone() };
+            let mut updated = stored.clone();
+            link.get_checkpoint_memory().read_last_output().unwrap().update_memory(version, &mut updated);
+            assert_eq!(&updated, if is_updated { &memory } else { &stored });
         }
     }
 

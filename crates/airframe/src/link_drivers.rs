@@ -1,16 +1,20 @@
 //! The drivers of a sensor and of a lane whose device is simulated.
 
 use std::net::SocketAddrV4;
+use std::sync::Arc;
 
 use gerrow_law::Values;
-use gerrow_law::driver::{SensorDriver, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver};
+use gerrow_law::driver::{
+    SensorDriver, StorageHealth, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver,
+};
+use gerrow_physics::{PhysicsSetup, SimulatedSensor};
 use gerrow_record::Frame;
 use gerrow_runtime::{DatagramSocket, bind_socket};
 use serde::{Deserialize, Serialize};
 
-use crate::link::{AirframeLink, LaneOutput};
-use crate::network::{LaneMessage, LaneNews, send_wakeup};
-use crate::noise::NoiseStream;
+use crate::lane_message::{LaneMessage, LaneNews};
+use crate::link::AirframeLink;
+use crate::network::send_wakeup;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SurfacesDriverConfig {
@@ -22,8 +26,14 @@ pub struct SurfacesDriverConfig {
 
 impl AirframeLink {
     /// Returns the driver of `sensor:sensor_index`: the link's quantities with that sensor's noise.
-    pub fn into_sensor_driver(self, seed: u64, aircraft: u32, sensor_index: usize) -> impl SensorDriver {
-        LinkSensor { link: self, noise: NoiseStream::for_sensor(seed, aircraft, sensor_index) }
+    pub fn into_sensor_driver(
+        self,
+        setup: Arc<PhysicsSetup>,
+        seed: u64,
+        aircraft: u32,
+        sensor_index: usize,
+    ) -> impl SensorDriver {
+        LinkSensor { link: self, sensor: SimulatedSensor::new(setup, seed, aircraft, sensor_index) }
     }
 
     pub fn into_surfaces_driver(self, config: SurfacesDriverConfig) -> anyhow::Result<impl SurfacesDriver> {
@@ -34,12 +44,12 @@ impl AirframeLink {
 
 struct LinkSensor {
     link: AirframeLink,
-    noise: NoiseStream,
+    sensor: SimulatedSensor,
 }
 
 impl SensorDriver for LinkSensor {
     fn read_values(&self, frame: Frame) -> Option<Values> {
-        Some(self.link.mapping.measure_quantities(&self.link.read_quantities()?, self.noise.get_noise(frame.0)))
+        Some(self.sensor.measure_quantities(frame, &self.link.read_quantities()?))
     }
 }
 
@@ -61,11 +71,8 @@ impl LinkLane {
 
 impl SurfacesDriver for LinkLane {
     fn send_actuation(&mut self, actuation: &SurfacesActuation) {
-        let SurfacesActuation { fencing_token, summary, deadline_ns, .. } = *actuation;
-        let controls = self.link.mapping.convert_output(&actuation.output);
-        let output = LaneOutput { fencing_token, summary, controls, deadline_ns };
-        self.link.write_output(self.config.lane, &output);
-        self.announce_message(LaneMessage::Output(output));
+        self.link.write_output(self.config.lane, actuation);
+        self.announce_message(LaneMessage::Output(actuation.clone()));
     }
 
     fn send_request(&mut self, request: &SurfaceRequest) {
@@ -77,7 +84,7 @@ impl SurfacesDriver for LinkLane {
         self.link.take_report(&mut self.report_version)
     }
 
-    fn is_storage_failing(&self) -> bool {
-        self.link.is_disk_failing()
+    fn get_storage_health(&self) -> StorageHealth {
+        self.link.get_storage_health()
     }
 }

@@ -5,18 +5,19 @@
 
 use std::net::SocketAddrV4;
 
-use gerrow_law::driver::{DiscreteReply, DiscreteRequest, Mark, SurfaceReport, SurfaceRequest};
-use gerrow_law::surface::Closure;
-use gerrow_record::{Process, Sequence};
+use gerrow_device_store::{ReplicaReply, ReplicaRequest};
+use gerrow_law::Values;
+use gerrow_law::discrete::{DiscreteReply, DiscreteRequest};
+use gerrow_law::driver::StorageHealth;
+use gerrow_law::surface::SurfaceReport;
+use gerrow_physics::ClockReading;
+use gerrow_record::Process;
 use gerrow_runtime::{DatagramSocket, Endpoint};
 use serde::{Deserialize, Serialize};
 
-use crate::clock_reading::ClockReading;
-use crate::link::LaneOutput;
-use crate::replication::{ReplicaReply, ReplicaRequest};
-use crate::signals::Quantities;
+use crate::LaneMessage;
 
-const WIRE_VERSION: u8 = 4;
+const WIRE_VERSION: u8 = 5;
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 4096;
 /// With the header and the hash, this fits an Ethernet frame. A larger item is sent in fragments.
 const MAX_PACKED_BYTES: usize = 1380;
@@ -46,23 +47,17 @@ impl DeviceKey {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Header {
     /// Both times are on the clock of [`HostConnection`], of the sender and of the receiver.
-    Host {
-        host_index: usize,
-        sent_ns: i64,
-        echo_ns: Option<i64>,
-    },
-    Actuator {
-        aircraft: u32,
-        process: Process,
-    },
-    /// `sent_ns` is on the monotonic clock of the device's host.
-    Device {
-        sent_ns: i64,
-    },
+    Host { host_index: usize, sent_ns: i64, echo_ns: Option<i64> },
+    /// `sent_ns` is on the monotonic clock of the actuator's host, and the deadlines are on that of `device_boot`.
+    Actuator { aircraft: u32, process: Process, sent_ns: i64, device_boot: Option<u64> },
+    /// `sent_ns` is on the monotonic clock of the device's host. `echo_ns` is the `sent_ns` of the actuator's latest
+    /// datagram, plus the time since its receipt.
+    Device { boot: u64, sent_ns: i64, echo_ns: i64 },
 }
 
 /// On the wire, each follows the number of its aircraft.
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a boxed actuation would allocate in the frame path")]
 pub(crate) enum Item {
     /// Its deadline is on the clock of the receiver's [`HostConnection`].
     Lane {
@@ -71,11 +66,12 @@ pub(crate) enum Item {
     },
     Report {
         report: Box<SurfaceReport>,
-        is_disk_failing: bool,
+        storage: StorageHealth,
     },
     /// `None` silences the sensors.
-    Quantities(Option<Quantities>),
-    ReplicaRequest(ReplicaRequest),
+    Quantities(Option<Values>),
+    /// With the version of the airframe's configuration.
+    ReplicaRequest(ReplicaRequest, u64),
     ReplicaReply(ReplicaReply),
     Fragment(Fragment),
     Request(DiscreteRequest),
@@ -90,46 +86,6 @@ pub(crate) struct Fragment {
     offset: usize,
     is_last: bool,
     bytes: Vec<u8>,
-}
-
-/// What a lane's device passes on to the surface.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum LaneMessage {
-    Output(LaneOutput),
-    Request(SurfaceRequest),
-}
-
-impl LaneMessage {
-    pub fn convert_deadline(mut self, convert_time_ns: impl FnOnce(i64) -> i64) -> Self {
-        match &mut self {
-            Self::Output(LaneOutput { deadline_ns, .. })
-            | Self::Request(SurfaceRequest { closure: Some(Closure { deadline_ns, .. }), .. }) => {
-                *deadline_ns = convert_time_ns(*deadline_ns);
-            }
-            Self::Request(_) => {}
-        }
-        self
-    }
-}
-
-/// Finds the messages of one lane that must not wait for a tick: those with a new setpoint, boot or closure.
-/// The requests that a lane repeats in each missed frame are not among them, or an overload would add wake-ups.
-#[derive(Default)]
-pub(crate) struct LaneNews {
-    sequence: Sequence,
-    request: ([u8; 8], Option<Mark>),
-}
-
-impl LaneNews {
-    /// Returns whether `message` is one of them.
-    pub fn observe_message(&mut self, message: &LaneMessage) -> bool {
-        let before = (self.sequence, self.request);
-        match message {
-            LaneMessage::Output(output) => self.sequence = output.summary.history.get_last_sequence(),
-            LaneMessage::Request(request) => self.request = (request.boot, request.closure.map(|closure| closure.mark)),
-        }
-        before != (self.sequence, self.request)
-    }
 }
 
 /// Makes the device process with the prompt address `address` begin its next tick now. A lost wake-up costs only time.
@@ -181,8 +137,6 @@ pub(crate) struct HostConnection {
     items: Vec<u8>,
     /// The ID of the item whose fragments are arriving, and its bytes so far.
     partial_item: (u64, Vec<u8>),
-    /// When the last authentic datagram without a current echo was read. A peer that has restarted begins with those.
-    pub handshake_ns: Option<i64>,
     /// Whether the queued items must not wait for the peer's tick.
     pub is_urgent: bool,
 }
@@ -200,7 +154,6 @@ impl HostConnection {
             reading: None,
             items: Vec::new(),
             partial_item: (0, Vec::new()),
-            handshake_ns: None,
             is_urgent: false,
         }
     }
@@ -268,7 +221,6 @@ impl HostConnection {
     ) -> bool {
         let current_echoes = now_ns + self.clock_offset_ns - MAX_ECHO_AGE_NS..=self.sent_ns.unwrap_or(0);
         let Some(echo_ns) = echo_ns.filter(|echo_ns| current_echoes.contains(echo_ns)) else {
-            self.handshake_ns = Some(now_ns);
             self.send_items(socket, now_ns, Some(sent_ns), 0);
             return false;
         };
@@ -301,7 +253,7 @@ mod tests {
     use std::net::{SocketAddr, UdpSocket};
 
     use super::*;
-    use crate::checkpoint::Checkpoint;
+    use crate::checkpoint::tests::create_snapshot;
 
     struct Peer {
         socket: DatagramSocket,
@@ -311,7 +263,12 @@ mod tests {
     impl Peer {
         fn send_items(&mut self, now_ns: i64, item_count: u32) {
             for aircraft in 0..item_count {
-                self.connection.queue_item(&self.socket, now_ns, aircraft, &Item::Quantities(Some(<_>::default())));
+                self.connection.queue_item(
+                    &self.socket,
+                    now_ns,
+                    aircraft,
+                    &Item::Quantities(Some([0.0; 12].into_iter().collect())),
+                );
             }
             self.connection.flush_items(&self.socket, now_ns);
         }
@@ -370,45 +327,26 @@ mod tests {
     #[test]
     fn large_checkpoint_fits_ethernet_frames_and_arrives_whole_or_not_at_all() {
         let [mut sender, mut receiver] = connect_peers();
-        let initial = Checkpoint::create_initial(gerrow_law::create_reference_law().get_description(), 1, 0);
-        let mut surface = crate::link::tests::create_largest_memory();
-        surface.executions.iter_mut().step_by(2).for_each(|execution| execution.frame.0 /= 3);
         // The second half of one checkpoint follows the first half of another.
-        for (step, lost_index, expected) in [(1, Some(1), None), (2, Some(0), None), (3, None, Some(3))] {
-            let checkpoint = Some(Box::new(Checkpoint { step, surface: Some(surface.clone()), ..initial.clone() }));
-            let item = Item::ReplicaReply(ReplicaReply::State {
-                boot: 0,
-                checkpoint,
-                is_live: true,
-                boot_order: <_>::default(),
-            });
+        for (number, lost_index, expected) in [(1, Some(1), None), (2, Some(0), None), (3, None, Some(3))] {
+            let snapshot = gerrow_device_store::Snapshot { bytes: vec![7; 2000], ..create_snapshot(number) }.into();
+            let item = Item::ReplicaRequest(ReplicaRequest::Write { snapshot, sync_number: 0, is_awaited: false }, 0);
             sender.connection.queue_item(&sender.socket, 0, 0, &item);
             sender.connection.flush_items(&sender.socket, 0);
-            let mut received_step = None;
+            let mut received_number = None;
             for index in 0..2 {
                 let datagram = receiver.receive_datagram();
                 assert!(datagram.len() <= 1472, "{}", datagram.len());
                 let (_, items) = open_datagram(&datagram, &|_| Some(sender.connection.key)).unwrap();
                 for (_, item) in items.filter(|_| lost_index != Some(index)) {
-                    if let Some(Item::ReplicaReply(ReplicaReply::State { checkpoint, .. })) =
+                    if let Some(Item::ReplicaRequest(ReplicaRequest::Write { snapshot, .. }, _)) =
                         receiver.connection.reassemble_item(item)
                     {
-                        received_step = Some(checkpoint.unwrap().step);
+                        received_number = Some(snapshot.version.number);
                     }
                 }
             }
-            assert_eq!(received_step, expected);
-        }
-    }
-
-    #[test]
-    fn p2_restart_of_a_peer_shows_although_none_of_its_datagrams_is_accepted() {
-        let [mut sender, mut receiver] = connect_peers();
-        for (now_ns, expected) in [(1, 0), (2, 2)] {
-            sender.send_items(now_ns, 1);
-            receiver.accept_datagram(now_ns, &receiver.receive_datagram());
-            assert_eq!(receiver.connection.handshake_ns, Some(expected));
-            sender.restart_connection();
+            assert_eq!(received_number, expected);
         }
     }
 

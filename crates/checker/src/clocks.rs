@@ -140,6 +140,7 @@ pub fn judge_host_times(context: &mut Context, tally: &Tally, samples: &[Option<
                 && context.impairments.are_clocks_bounded(lane, span.clone())
                 && context.impairments.are_clocks_bounded(sensor, tally.aligned_ns..=tally.aligned_ns)
                 && !context.impairments.find_byzantine(tally.aligned_ns).has_any(sensor)
+                && !context.impairments.may_computers_be_split(tally.aligned_ns)
             {
                 let detail = format!("{sensor} sampled {} us before the frame began at {lane}", early_ns / 1000);
                 context.add_violation(Promise::P4, frame, detail);

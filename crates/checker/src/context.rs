@@ -1,12 +1,34 @@
 //! What every clause needs: the flight's conditions, the impairments, and the report to write to.
 
-use gerrow_law::{Envelope, Setpoints};
-use gerrow_record::{Conditions, FRAME_NS, FlightKind, Frame, LinkQuality, Manifest, Process, ProcessSet, Topology};
+use gerrow_law::{Envelope, SettingWords};
+use gerrow_record::{
+    Conditions, Event, FRAME_NS, FlightKind, Frame, LinkQuality, Manifest, Process, ProcessSet, RecordedEvent, Topology,
+};
 
-use crate::impairments::{Impairments, Span};
+use crate::impairments::{Impairments, Kind, Span};
+use crate::tables::Tables;
 use crate::{Difference, Promise, Report, Violation};
 
+/// What the record has said about the host of one process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Slot {
+    /// The manifest names no host for it.
+    Unplaced,
+    Base,
+    Moved {
+        slot_version: u64,
+        /// The host on which it last started, if that was after an earlier move.
+        previous_host: Option<u32>,
+    },
+    /// It has moved, and started on its new host.
+    Replaced {
+        slot_version: u64,
+    },
+}
+
 const MAX_LOSS: f64 = 0.01;
+/// The slowest supported ground link.
+const MIN_RATE_KBIT_S: f64 = 22.0;
 const MAX_FSYNC_MS: f64 = 20.0;
 /// A frame takes four hops, so a slower bus does not connect the processes.
 const MAX_BUS_DELAY_MS: f64 = 4.0;
@@ -22,51 +44,119 @@ pub struct Context {
     pub conditions: Conditions,
     pub topology: Topology,
     pub envelope: Envelope,
-    pub initial_setpoints: Setpoints,
+    pub initial_settings: SettingWords,
+    pub tables: Tables,
     /// A user's devices, and those of version 1, write nothing, so the actuators' own events stand for theirs.
     pub has_devices: bool,
     /// From version 3 on, the surface decides the history, and only a reset in a new epoch ends its safe output.
     pub has_epochs: bool,
+    /// Up to version 4, a gateway that had lost its journal used the positions of its commands again.
+    pub may_repeat_positions: bool,
     /// In version 1, a restart of the lane made the first controller the active one.
     pub restart_resets_controller: bool,
     /// In a version 1 record a reset starts from its parent's output, and is optional after the safe state.
     pub resets_to_safe_output: bool,
     host_count: u32,
     hosts: [u32; Process::COUNT],
+    slots: [Slot; Process::COUNT],
     pub impairments: Impairments,
     pub report: Report,
+    pub export: Option<std::sync::Arc<crate::ReplayExport>>,
 }
 
 impl Context {
     pub fn new(aircraft: u32, manifest: &Manifest) -> Self {
         let Manifest { kind, conditions, host_count, surface_lanes: topology, .. } = *manifest;
         let get_host = |index| Process::from_index(index).map_or(0, |process| manifest.get_host(aircraft, process));
+        let is_added = aircraft as usize >= manifest.placement.len();
         Self {
             aircraft,
             kind,
             conditions,
             topology,
             envelope: manifest.law.envelope,
-            initial_setpoints: manifest.law.initial_setpoints,
+            tables: Tables::default(),
+            initial_settings: manifest.law.initial_settings,
             has_devices: manifest.has_device_events(),
             has_epochs: manifest.version > 2,
+            may_repeat_positions: manifest.version < 5,
             restart_resets_controller: manifest.version == 1,
             resets_to_safe_output: manifest.version > 1,
             host_count,
             hosts: std::array::from_fn(get_host),
+            slots: [if is_added { Slot::Unplaced } else { Slot::Base }; Process::COUNT],
             impairments: <_>::default(),
             report: <_>::default(),
+            export: None,
         }
     }
 
     /// Continues under another manifest of the same flight.
     pub fn change_manifest(&mut self, manifest: &Manifest) {
-        let Self { impairments, report, .. } = std::mem::replace(self, Self::new(self.aircraft, manifest));
+        let Self { impairments, report, hosts, slots, .. } =
+            std::mem::replace(self, Self::new(self.aircraft, manifest));
         (self.impairments, self.report) = (impairments, report);
+        for index in (0..Process::COUNT).filter(|&index| !matches!(slots[index], Slot::Unplaced | Slot::Base)) {
+            (self.hosts[index], self.slots[index]) = (hosts[index], slots[index]);
+        }
     }
 
     pub fn get_host(&self, process: Process) -> u32 {
         self.hosts[process.get_index()]
+    }
+
+    /// The process restarts on an empty disk of `host`. Several hosts record each move, and repeat it.
+    pub fn move_process(&mut self, process: Process, host: u32, slot_version: u64, time_ns: i64) {
+        let previous = self.slots[process.get_index()];
+        if let Slot::Moved { slot_version: known, .. } | Slot::Replaced { slot_version: known } = previous
+            && known >= slot_version
+        {
+            return;
+        }
+        let has_new_host = self.hosts[process.get_index()] != host;
+        let previous_host = match previous {
+            Slot::Replaced { .. } => Some(self.get_host(process)),
+            Slot::Moved { previous_host, .. } => previous_host,
+            Slot::Unplaced | Slot::Base => None,
+        };
+        for moved in process.get_lane().map(|lane| Process::DEVICES[lane]).into_iter().chain([process]) {
+            (self.hosts[moved.get_index()], self.slots[moved.get_index()]) =
+                (host, Slot::Moved { slot_version, previous_host });
+        }
+        if previous != Slot::Unplaced {
+            self.impairments.observe_suspension(process, gerrow_record::FaultPhase::End, time_ns);
+            self.impairments.add_interval(process, Kind::Kill, time_ns..=time_ns);
+        }
+        // A deployment restarts a process on its own host and disk.
+        if previous != Slot::Unplaced && has_new_host {
+            self.impairments.add_disk_loss(process, time_ns);
+            self.report.changes.moved_processes += 1;
+        }
+    }
+
+    /// Returns whether `event` is from a process that still runs on a host which it has left, and that has a successor. What
+    /// it claims to have executed still counts.
+    pub fn is_superseded(&mut self, event: &RecordedEvent) -> bool {
+        let index = event.timed.process.get_index();
+        let is_current = event.clock.host == self.hosts[index] || self.kind == FlightKind::Sim;
+        match (self.slots[index], &event.timed.event) {
+            (Slot::Moved { slot_version, .. }, Event::Started { .. }) if is_current => {
+                let device = event.timed.process.get_lane().map(|lane| Process::DEVICES[lane].get_index());
+                device.into_iter().chain([index]).for_each(|index| self.slots[index] = Slot::Replaced { slot_version });
+                false
+            }
+            (_, Event::Executed { .. } | Event::Unrecorded { .. }) => false,
+            (Slot::Moved { previous_host: Some(host), .. }, _) => !is_current && event.clock.host != host,
+            (slot, _) => matches!(slot, Slot::Replaced { .. }) && !is_current,
+        }
+    }
+
+    /// Returns the processes whose events pass through the ring of `writer` on `host`.
+    pub fn list_ring_authors(&self, writer: Process, host: u32) -> Vec<Process> {
+        let devices =
+            Process::DEVICES.into_iter().filter(|&device| writer == Process::AIRFRAME && self.get_host(device) == host);
+        let client = (writer == Process::GATEWAY && self.kind == FlightKind::Up).then_some(Process::CLIENT);
+        devices.chain(client).chain([writer]).collect()
     }
 
     /// Returns whether the surface records each of its moves and epochs.
@@ -147,12 +237,14 @@ impl Context {
         has_low_loss(bus) && bus.delay_ms + bus.jitter_ms <= MAX_BUS_DELAY_MS
     }
 
-    /// Returns whether the ground link has low loss and can deliver a command before it expires. A client that asks
+    /// Returns whether the ground link has low loss and a supported rate, and can deliver a command before it expires. A client that asks
     /// for an earlier expiry asks for a refusal.
     pub fn is_ground_link_timely(&self) -> bool {
         let Conditions { ground_link, ttl_ms, .. } = &self.conditions;
-        let min_ttl_ms = MIN_TTL_MARGIN_MS + 4.0 * (ground_link.delay_ms + ground_link.jitter_ms);
-        has_low_loss(ground_link) && ttl_ms.is_none_or(|ttl_ms| f64::from(ttl_ms) >= min_ttl_ms)
+        let min_ttl_ms = MIN_TTL_MARGIN_MS + 4.0 * get_max_delay_ns(ground_link) as f64 / 1e6;
+        has_low_loss(ground_link)
+            && ground_link.rate_kbit_s.is_none_or(|rate| rate >= MIN_RATE_KBIT_S)
+            && ttl_ms.is_none_or(|ttl_ms| f64::from(ttl_ms) >= min_ttl_ms)
     }
 
     /// Returns whether the bus is known to lose and delay nothing. A real network between hosts is not.
@@ -162,11 +254,12 @@ impl Context {
 }
 
 /// A corrupted datagram is lost too.
-fn has_low_loss(link: &LinkQuality) -> bool {
+pub fn has_low_loss(link: &LinkQuality) -> bool {
     link.loss + link.corrupt <= MAX_LOSS && (link.loss_burst_ms == 0.0 || link.loss == 0.0)
 }
 
 /// Returns the longest injected delay of one datagram.
 pub fn get_max_delay_ns(link: &LinkQuality) -> i64 {
-    ((link.delay_ms + link.jitter_ms).min(1e9) * 1e6) as i64
+    let queue_ms = link.rate_kbit_s.map_or(0.0, |_| 1000.0);
+    ((link.delay_ms + link.jitter_ms + queue_ms).min(1e9) * 1e6) as i64
 }

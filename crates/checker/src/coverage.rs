@@ -6,6 +6,7 @@ use std::fmt;
 use gerrow_record::{AircraftReader, Event, FaultPhase, Frame, GapCause, Process, Record, RecordedEvent};
 use serde::{Deserialize, Serialize};
 
+use crate::impairments::Span;
 use crate::report::{MAX_LIST_LENGTH, merge_lists, merge_maps};
 
 const MAX_PRINTED_GAPS: usize = 5;
@@ -125,6 +126,9 @@ pub(crate) fn is_device_overrun(event: &RecordedEvent) -> bool {
     matches!(event.timed.event, Event::Gap { .. }) && Process::DEVICES.contains(&event.timed.process)
 }
 
+/// An interval in which a full ring dropped the events of a process.
+pub(crate) type Overflow = (Process, Span);
+
 /// Derives one aircraft's [`Coverage`] from its events.
 #[derive(Clone)]
 pub(crate) struct CoverageTracker {
@@ -132,16 +136,17 @@ pub(crate) struct CoverageTracker {
     coverage: Coverage,
     /// By host. The reader marks a gap once for each process of the host.
     open_gaps: BTreeMap<u32, Gap>,
-    last_times_ns: [Option<i64>; Process::COUNT],
+    /// By host, since several hosts have a gateway or a device process.
+    last_times_ns: BTreeMap<u32, [Option<i64>; Process::COUNT]>,
 }
 
 impl CoverageTracker {
     pub fn new(aircraft: u32) -> Self {
-        Self { aircraft, coverage: <_>::default(), open_gaps: BTreeMap::new(), last_times_ns: [None; Process::COUNT] }
+        Self { aircraft, coverage: <_>::default(), open_gaps: BTreeMap::new(), last_times_ns: BTreeMap::new() }
     }
 
     pub fn get_last_time_ns(&self, process: Process) -> Option<i64> {
-        self.last_times_ns[process.get_index()]
+        self.last_times_ns.values().filter_map(|times_ns| times_ns[process.get_index()]).max()
     }
 
     pub fn has_gap(&self, cause: GapCause) -> bool {
@@ -149,16 +154,26 @@ impl CoverageTracker {
     }
 
     pub fn get_end_ns(&self) -> Option<i64> {
-        self.last_times_ns.into_iter().max().flatten()
+        self.last_times_ns.values().flatten().copied().max().flatten()
+    }
+
+    /// Returns the time after which the `Gap` event `gap` can have dropped the events of its process.
+    fn find_overflow_start_ns(&self, gap: &RecordedEvent) -> Option<i64> {
+        let (process, times_ns) = (gap.timed.process, self.last_times_ns.get(&gap.clock.host)?);
+        // The devices share the airframe's ring. They date their events back to the arrival, hence the oldest time.
+        let devices = Process::DEVICES.into_iter().filter(|_| process == Process::AIRFRAME);
+        times_ns[process.get_index()].max(devices.filter_map(|device| times_ns[device.get_index()]).min())
+    }
+
+    /// Returns what the `Gap` event `gap` dropped of `author`, which writes to that ring. Call it before observing `gap`.
+    pub fn find_overflow(&self, gap: &RecordedEvent, author: Process) -> Overflow {
+        let ring_start_ns = self.find_overflow_start_ns(gap);
+        let device_times_ns = self.last_times_ns.get(&gap.clock.host).filter(|_| Process::DEVICES.contains(&author));
+        let start_ns = device_times_ns.and_then(|times_ns| times_ns[author.get_index()]).or(ring_start_ns);
+        (author, start_ns.unwrap_or(i64::MIN)..=gap.aligned_ns)
     }
 
     pub fn observe_event(&mut self, event: &RecordedEvent) {
-        let previous_ns = self.last_times_ns[event.timed.process.get_index()].replace(event.aligned_ns);
-        if Process::DEVICES.contains(&event.timed.process) {
-            // They share the airframe's ring. Another host's devices can have recorded later, hence the oldest time.
-            let times_ns = Process::DEVICES.map(|device| self.get_last_time_ns(device));
-            self.last_times_ns[Process::AIRFRAME.get_index()] = times_ns.into_iter().flatten().min();
-        }
         let (aircraft, host) = (self.aircraft, event.clock.host);
         let get_frame = |aligned_ns: i64| {
             let frame_time_ns = event.frame_time_ns.saturating_sub(event.aligned_ns.saturating_sub(aligned_ns));
@@ -176,11 +191,12 @@ impl CoverageTracker {
                 }
             }
             Event::Gap { .. } if !is_device_overrun(event) => {
-                let gap = create_gap(GapCause::Overflow, previous_ns.and_then(get_frame), get_frame(event.aligned_ns));
-                self.coverage.add_gap(gap);
+                let first_frame = self.find_overflow_start_ns(event).and_then(get_frame);
+                self.coverage.add_gap(create_gap(GapCause::Overflow, first_frame, get_frame(event.aligned_ns)));
             }
             _ => {}
         }
+        self.last_times_ns.entry(host).or_default()[event.timed.process.get_index()] = Some(event.aligned_ns);
     }
 
     pub fn finish_coverage(mut self) -> Coverage {

@@ -5,19 +5,34 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use gerrow_law::{Law, select_replay_law};
-use gerrow_record::{AircraftReader, Event, FlightKind, Frame, Record, RecordError};
+use gerrow_law::{Law, LawDescription, select_replay_law};
+use gerrow_record::{AircraftReader, Event, FlightKind, Frame, LawHash, Record, RecordError};
 use rayon::prelude::*;
 
+use crate::deployed_laws::DeployedLaws;
 use crate::html::format_html;
 use crate::impairments::SECOND_NS;
-use crate::{AircraftChecker, Coverage, Report};
+use crate::{AircraftChecker, Coverage, ReplayExport, Report};
 
 pub fn check_record(record: &Record, law: &Arc<dyn Law>) -> Result<Report, RecordError> {
     let aircraft: Vec<_> = (0..record.get_aircraft_count().max(1)).collect();
     let mut report = check_aircraft_subset(record, law, &aircraft)?;
     report.apply_manifests(record.iter_manifests());
     Ok(report)
+}
+
+/// Passes each record that can be recomputed to `export`.
+pub fn export_replay(record: &Record, law: &Arc<dyn Law>, export: ReplayExport) -> std::io::Result<()> {
+    let export = Arc::new(export);
+    export.aircraft.clone().into_par_iter().for_each(|aircraft| {
+        let mut checker = AircraftChecker::new(aircraft, law.clone(), record.get_manifest());
+        checker.context.export = Some(export.clone());
+        let mut laws = DeployedLaws::new(law, &record.get_manifest().law);
+        record.read_aircraft(aircraft).for_each(|event| _ = laws.observe_event(&event.timed));
+        observe_events(record, &mut laws.rewind(), &mut checker, record.read_aircraft(aircraft));
+        checker.finish_report();
+    });
+    Arc::into_inner(export).expect("every checker has ended").finish_file()
 }
 
 /// Checks only `aircraft`, so `record` needs only their files. The fleet's report is the merge of such reports,
@@ -27,7 +42,7 @@ pub fn check_aircraft_subset(record: &Record, law: &Arc<dyn Law>, aircraft: &[u3
         let kind = record.get_manifest().kind;
         let window = (kind != FlightKind::Up).then(|| record.find_window(aircraft)).flatten();
         let start_unix_ns = record.find_start_unix_ns(aircraft).filter(|_| kind != FlightKind::Sim);
-        let report = check_events(record, law, aircraft, record.read_aircraft(aircraft), window);
+        let report = check_events(record, law, aircraft, || record.read_aircraft(aircraft), window);
         Report { start_time_unix_s: start_unix_ns.map(|time_ns| time_ns / SECOND_NS), ..report }
     });
     let mut report = reports.reduce(Report::default, |mut report, other| {
@@ -40,17 +55,46 @@ pub fn check_aircraft_subset(record: &Record, law: &Arc<dyn Law>, aircraft: &[u3
 }
 
 /// `window` is the first frame and the number of the frames that the report counts.
-pub(crate) fn check_events(
+pub(crate) fn check_events<'a>(
     record: &Record,
     law: &Arc<dyn Law>,
     aircraft: u32,
-    mut events: AircraftReader,
+    read_events: impl Fn() -> AircraftReader<'a>,
     window: Option<(Frame, u64)>,
 ) -> Report {
-    let latest = record.get_manifest();
-    let (mut checker, mut current) = (AircraftChecker::new(aircraft, law.clone(), latest), latest);
+    let mut initial = AircraftChecker::new(aircraft, law.clone(), record.get_manifest());
     if let Some((first_frame, frame_count)) = window {
-        checker.set_window(first_frame, frame_count);
+        initial.set_window(first_frame, frame_count);
+    }
+    let (mut checker, mut laws) = (initial.clone(), DeployedLaws::new(law, &record.get_manifest().law));
+    let mut file_errors = observe_events(record, &mut laws, &mut checker, read_events());
+    // An overflow is recorded at its end, when its frames have been judged. A second pass knows it from its start.
+    if !checker.overflows.is_empty() || laws.needs_second_pass(&record.get_manifest().law) {
+        let overflows = std::mem::replace(&mut checker, initial).overflows;
+        overflows.into_iter().for_each(|overflow| checker.add_overflow(overflow));
+        file_errors = observe_events(record, &mut laws.rewind(), &mut checker, read_events());
+    }
+    let mut report = checker.finish_report();
+    report.coverage.add_file_errors(file_errors);
+    report
+}
+
+/// Returns the errors of the record's files.
+fn observe_events(
+    record: &Record,
+    laws: &mut DeployedLaws,
+    checker: &mut AircraftChecker,
+    mut events: AircraftReader,
+) -> Vec<String> {
+    let latest = record.get_manifest();
+    let mut current = latest;
+    laws.host_hash = LawHash::compute_from(&latest.law);
+    let select_host_law = |laws: &DeployedLaws, recorded: &LawDescription| {
+        let is_latest = (&recorded.name, recorded.version) == (&latest.law.name, latest.law.version);
+        (is_latest && !laws.is_only_deployed(recorded)).then(|| select_replay_law(laws.own_law, recorded))
+    };
+    if laws.is_only_deployed(&latest.law) {
+        checker.change_law(&latest.law, None);
     }
     for event in &mut events {
         // Processes that differ in these fields refuse each other, so outputs under two manifests never interleave.
@@ -62,18 +106,19 @@ pub(crate) fn check_events(
                 != (current.version, current.has_user_drivers, current.surface_lanes, &current.law)
         {
             checker.change_manifest(manifest);
-            if manifest.law != current.law {
-                let is_available = (&manifest.law.name, manifest.law.version) == (&latest.law.name, latest.law.version);
-                checker.change_law(&manifest.law, is_available.then(|| select_replay_law(law, &manifest.law)));
+            if manifest.law != current.law && !laws.is_deployed() {
+                checker.change_law(&manifest.law, select_host_law(laws, &manifest.law));
             }
-            current = manifest;
+            (current, laws.host_hash) = (manifest, LawHash::compute_from(&manifest.law));
+        }
+        if let Some(frame) = laws.observe_event(&event.timed) {
+            let law = if laws.is_deployed() { laws.get_deployed_law() } else { select_host_law(laws, &current.law) };
+            checker.deploy_law(frame, law);
         }
         checker.observe_recorded(event);
     }
     checker.extend_surface_end(|clock| events.find_last_drain_ns(clock));
-    let mut report = checker.finish_report();
-    report.coverage.add_file_errors(events.list_file_errors());
-    report
+    events.list_file_errors()
 }
 
 /// Writes `report.json` and `report.html` into `directory`.

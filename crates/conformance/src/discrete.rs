@@ -1,11 +1,13 @@
-//! The rules of a discrete device (P2, P3), checked on the cargo release.
+//! The rules of a discrete device (P2, P3).
+//!
+//! After a power cut a device may keep its memory ID or draw a new one. The checks accept both, and hold it to its choice.
 
 use anyhow::{Context, ensure};
-use gerrow_law::driver::{
-    Closure, DiscreteActuation, DiscreteDriver, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus,
-    Mark, RequestId,
+use gerrow_law::discrete::{
+    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, RequestId,
 };
-use gerrow_law::{Digest, FRAME_NS, Frame, Sequence};
+use gerrow_law::driver::{DiscreteDriver, EffectDeclaration, Slot};
+use gerrow_law::{ChainRecordId, Digest, FRAME_NS, Frame, MemoryId, Sequence, SlotVersion, Values};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use crate::{TestRig, observe_condition, wait_until};
@@ -14,227 +16,274 @@ const BOUND_FRAME: Frame = Frame(1000);
 const WINDOW_FRAMES: u64 = 5;
 const TIMELY_NS: i64 = WINDOW_FRAMES as i64 * FRAME_NS;
 const LATE_NS: i64 = 0;
-const EXECUTION_MARK: Mark = Mark { sequence: Sequence(20), digest: Digest([1; 16]) };
-const CLOSURE_MARK: Mark = Mark { sequence: Sequence(22), digest: Digest([2; 16]) };
+/// The outcomes that a device must list.
+const OUTCOME_COUNT: u64 = 64;
 
-/// Returns the first rule that the driver of `actuator:cargo` or its device breaks. The device's memory must be empty.
-pub fn check_discrete_driver(rig: &mut dyn TestRig) -> anyhow::Result<()> {
-    let mut actuator = Actuator::start_boot(rig)?;
-    let boot = actuator.id.boot;
+/// The memory that a command names, and its sequence number.
+type Command = (MemoryId, u64);
 
-    let token = actuator.query_device(10, boot)?.fencing_token;
-    actuator.expect_no_release(rig, (10, token), LATE_NS).context("deadline: a late actuation must be discarded")?;
-
-    for is_new_boot in [false, true] {
-        let token = actuator.query_device(10, boot)?.fencing_token;
-        if is_new_boot {
-            drop(actuator);
-            actuator = Actuator::start_boot(rig)?;
-        }
-        let status = actuator.query_device(10, boot)?.status;
-        ensure!(
-            status == ExecutionStatus::NotExecuted,
-            "status: sequence number 10 is {status:?}; expected NotExecuted"
-        );
-        (actuator.expect_no_release(rig, (10, token), TIMELY_NS))
-            .context("fence: a query must void every earlier fencing token")?;
-    }
-
-    let (boot, executed) = (actuator.id.boot, actuator.execute_release(rig, 10).context("execution")?);
-    // A later write, or time for a write-behind cache, would hide a confirmation that was not durable.
-    let mut actuator = actuator.restart_device(rig, (10, boot), executed)?;
-    let (boot, executed) = (actuator.id.boot, actuator.execute_release(rig, 20).context("execution after a restart")?);
-    actuator
-        .expect_no_repeat(rig, (20, boot))
-        .context("once: a sequence number at or below an executed one must not execute")?;
-
-    let [old_token, token] =
-        [actuator.query_device(21, boot)?, actuator.query_device(21, boot)?].map(|reply| reply.fencing_token);
-    for (rule, closure) in
-        [("mark", None), ("deadline", Some((token, LATE_NS))), ("fence", Some((old_token, TIMELY_NS)))]
-    {
-        let mark = actuator.request_mark(closure)?;
-        ensure!(
-            mark == Some(EXECUTION_MARK),
-            "{rule}: the mark is {mark:?}; expected the execution's, {EXECUTION_MARK:?}"
-        );
-    }
-    let token = wait_until("the closure's mark", || {
-        let token = actuator.query_device(21, boot)?.fencing_token;
-        Ok((actuator.request_mark(Some((token, TIMELY_NS)))? == Some(CLOSURE_MARK)).then_some(token))
-    })?;
-    let mut actuator = actuator.restart_device(rig, (20, boot), executed)?;
-    let mark = actuator.request_mark(None)?;
-    ensure!(
-        mark == Some(CLOSURE_MARK),
-        "durable memory: the mark is {mark:?} after a restart; expected {CLOSURE_MARK:?}"
-    );
-    // A counter that starts again would pass through the old token within this many queries.
-    for _ in 0..100 {
-        let later_token = actuator.query_device(21, boot)?.fencing_token;
-        ensure!(later_token != token, "fence: the fencing token {token} was given again after a restart");
-    }
-    actuator.execute_release(rig, 21).context("execution after a restart, below a closure")?;
-    actuator.interrupt_release(rig, 30)
+/// Returns the first rule that the driver of `actuator` or its device breaks. The device's memory must be empty.
+///
+/// The device performs `effect` with `arguments` about 70 times.
+pub fn check_discrete_driver(
+    rig: &mut dyn TestRig,
+    actuator: &str,
+    effect: &EffectDeclaration,
+    arguments: &Values,
+) -> anyhow::Result<()> {
+    let id = RequestId { boot: rand::random(), number: 0 };
+    let (slot_version, memory_id) = (SlotVersion(0), MemoryId::NONE);
+    let mut bench = Bench { rig, actuator, effect, arguments, driver: None, id, slot_version, memory_id };
+    bench.read_memory_id()?;
+    bench.check_admission()?;
+    bench.check_invalidation()?;
+    bench.check_execution()?;
+    bench.check_mark()?;
+    bench.check_slot_version()?;
+    bench.check_eviction()?;
+    bench.check_interrupted_effect()
 }
 
-/// One boot of the actuator.
-struct Actuator {
-    driver: Box<dyn DiscreteDriver>,
+fn create_record(sequence: u64) -> ChainRecordId {
+    ChainRecordId { sequence: Sequence(sequence), digest: Digest([sequence as u8; 16]) }
+}
+
+/// Plays the actuator.
+struct Bench<'a> {
+    rig: &'a mut dyn TestRig,
+    actuator: &'a str,
+    effect: &'a EffectDeclaration,
+    arguments: &'a Values,
+    /// Opened at the first request after each power cut.
+    driver: Option<Box<dyn DiscreteDriver>>,
     id: RequestId,
-    actuated_through: Sequence,
+    slot_version: SlotVersion,
+    memory_id: MemoryId,
 }
 
-impl Actuator {
-    fn start_boot(rig: &dyn TestRig) -> anyhow::Result<Self> {
-        let driver = rig.get_drivers().open_discrete(0, "actuator:cargo").context("cannot open the driver")?;
-        Ok(Self { driver, id: RequestId { boot: rand::random(), number: 0 }, actuated_through: Sequence(0) })
+/// The rules, in the order of their sequence numbers.
+impl Bench<'_> {
+    fn check_admission(&mut self) -> anyhow::Result<()> {
+        let (command, foreign) = ((self.memory_id, 10), (MemoryId(rand::random()), 10));
+        ensure!(!self.query_device(command)?.is_mark_proven, "mark: a blank device calls its mark proven");
+        self.expect_no_effect(command, LATE_NS).context("deadline: a late actuation must be discarded")?;
+        self.expect_no_effect(foreign, TIMELY_NS).context("memory ID: another memory's command must not execute")?;
+        self.expect_status(foreign, ExecutionStatus::Unknown)
+            .context("memory ID: another memory can't be answered for")?;
+        self.expect_status(command, ExecutionStatus::Executable).context("status: a declined command stays executable")
     }
 
-    /// Cuts the power, and returns a new boot if the device still has the status `executed` for `command`.
-    fn restart_device(
-        self,
-        rig: &mut dyn TestRig,
-        command: (u64, [u8; 8]),
-        executed: ExecutionStatus,
-    ) -> anyhow::Result<Self> {
-        let (sequence, command_boot) = command;
-        drop(self);
-        rig.restart_devices()?;
-        let mut actuator = Self::start_boot(rig)?;
-        let status = actuator.wait_for_status(sequence, command_boot)?;
-        ensure!(
-            status == executed,
-            "durable memory: sequence number {sequence} is {status:?} after a restart; expected {executed:?}"
-        );
-        actuator
-            .expect_no_repeat(rig, command)
-            .context("durable memory: a restart must not let an execution repeat")?;
-        Ok(actuator)
+    fn check_invalidation(&mut self) -> anyhow::Result<()> {
+        const RULE: &str = "invalidation: an invalidated command must never execute, and an earlier one still can";
+        let (earlier, command) = ((self.memory_id, 10), (self.memory_id, 15));
+        self.exchange_request(command, DiscreteOperation::Invalidate)?;
+        self.expect_status(command, ExecutionStatus::Invalidated).context(RULE)?;
+        self.expect_status(earlier, ExecutionStatus::Executable).context(RULE)?;
+        self.expect_no_effect(command, TIMELY_NS).context(RULE)?;
+        // A later write, or time for a write-behind cache, would hide an invalidation that was not durable.
+        let command = (self.memory_id, 16);
+        self.exchange_request(command, DiscreteOperation::Invalidate)?;
+        self.cut_power()?;
+        self.expect_no_effect(command, TIMELY_NS).context("durable memory: an invalidation must outlast a power cut")
     }
 
-    /// Cuts the power as soon as the release moves, which may be before the device has confirmed it.
-    fn interrupt_release(mut self, rig: &mut dyn TestRig, sequence: u64) -> anyhow::Result<()> {
-        let (boot, release_count) = (self.id.boot, rig.count_releases());
-        wait_until("a release", || {
-            let token = self.query_device(sequence, boot)?.fencing_token;
-            let request = self.create_release((sequence, token), TIMELY_NS);
-            self.driver.send_request(&request);
-            Ok((0..5).any(|_| observe_condition(|| rig.count_releases() > release_count)).then_some(()))
-        })?;
-        drop(self);
-        rig.restart_devices()?;
-        let status = Self::start_boot(rig)?.wait_for_status(sequence, boot)?;
-        ensure!(
-            matches!(status, ExecutionStatus::Unknown | ExecutionStatus::Executed { .. }),
-            "durable memory: sequence number {sequence} is {status:?} after a power cut during its effect; expected \
-             Unknown or Executed"
-        );
+    fn check_execution(&mut self) -> anyhow::Result<()> {
+        const RULE: &str = "durable memory: a confirmed execution must outlast a power cut";
+        let (command, executed) = ((self.memory_id, 20), self.execute_command(20).context("execution")?);
+        self.cut_power()?;
+        let status = self.wait_for_outcome(command)?;
+        ensure!(status == executed, "{RULE}; its status is {status:?}");
+        self.expect_no_effect(command, TIMELY_NS).context(RULE)?;
+        self.execute_command(30).context("execution after a power cut")?;
+        for sequence in [30, 29] {
+            (self.expect_no_effect((self.memory_id, sequence), TIMELY_NS))
+                .context("once: a sequence number at or below an executed one must not execute")?;
+        }
+        self.expect_status((self.memory_id, 29), ExecutionStatus::Invalidated).context("status: an overtaken command")
+    }
+
+    fn check_mark(&mut self) -> anyhow::Result<()> {
+        let mark = self.query_device((MemoryId::NONE, 0))?.high_water_mark;
+        ensure!(mark == Some(create_record(30)), "mark: it is {mark:?} after the execution of sequence number 30");
+        let mark = self.raise_mark((self.memory_id, 35), LATE_NS)?.high_water_mark;
+        ensure!(mark == Some(create_record(30)), "deadline: a late request has raised the mark to {mark:?}");
+        for (memory_id, sequence) in [(MemoryId::NONE, 35), (self.memory_id, 36)] {
+            let DiscreteReply { is_mark_proven, .. } = wait_until("a raised, durable mark", || {
+                let reply = self.raise_mark((memory_id, sequence), TIMELY_NS)?;
+                Ok(Some(reply).filter(|reply| reply.durable_mark == Some(create_record(sequence))))
+            })?;
+            ensure!(
+                is_mark_proven == (memory_id == self.memory_id),
+                "mark: is_mark_proven is {is_mark_proven} after a raise that names the memory {memory_id:?}"
+            );
+        }
+        self.cut_power()?;
+        let mark = self.query_device((MemoryId::NONE, 0))?.high_water_mark;
+        ensure!(mark == Some(create_record(36)), "durable memory: the raised mark is {mark:?} after a power cut");
+        self.execute_command(33).context("execution below the mark").map(drop)
+    }
+
+    fn check_slot_version(&mut self) -> anyhow::Result<()> {
+        self.slot_version = SlotVersion(1);
+        self.query_device((MemoryId::NONE, 0))?;
+        self.slot_version = SlotVersion(0);
+        self.expect_no_effect((self.memory_id, 40), TIMELY_NS)
+            .context("slot version: a replaced actuator is refused")?;
+        self.slot_version = SlotVersion(1);
         Ok(())
     }
 
-    fn wait_for_status(&mut self, sequence: u64, command_boot: [u8; 8]) -> anyhow::Result<ExecutionStatus> {
-        wait_until("the status after a restart", || {
-            let status = self.query_device(sequence, command_boot)?.status;
-            Ok((status != ExecutionStatus::InProgress).then_some(status))
-        })
+    fn check_eviction(&mut self) -> anyhow::Result<()> {
+        let (first, executed) = ((self.memory_id, 100), self.execute_command(100).context("execution")?);
+        (101..100 + OUTCOME_COUNT).try_for_each(|sequence| self.execute_command(sequence).map(drop))?;
+        self.expect_status(first, executed)
+            .context(format!("eviction: the last {OUTCOME_COUNT} outcomes must be listed"))?;
+        self.execute_command(100 + OUTCOME_COUNT)?;
+        let status = self.wait_for_outcome(first)?;
+        ensure!([executed, ExecutionStatus::Evicted].contains(&status), "eviction: an old execution is {status:?}");
+        Ok(())
     }
 
-    fn create_request(&mut self, sequence: u64, operation: DiscreteOperation) -> DiscreteRequest {
+    /// Cuts the power as soon as the device moves, which may be before it has stored that.
+    fn check_interrupted_effect(&mut self) -> anyhow::Result<()> {
+        let (command, effect_count) = ((self.memory_id, 200), self.count_effects());
+        wait_until("an effect", || {
+            self.query_device(command)?;
+            let request = self.create_request(command, self.create_actuation(command.1, TIMELY_NS));
+            self.get_driver()?.send_request(&request);
+            Ok((0..5).any(|_| observe_condition(|| self.count_effects() > effect_count)).then_some(()))
+        })?;
+        self.cut_power()?;
+        let status = self.wait_for_outcome(command)?;
+        ensure!(
+            matches!(status, ExecutionStatus::Unknown | ExecutionStatus::Executed { .. }),
+            "durable memory: a command is {status:?} after a power cut during its effect; expected Unknown or Executed"
+        );
+        let DiscreteReply { high_water_mark, is_mark_proven, .. } = self.query_device(command)?;
+        ensure!(
+            !is_mark_proven || high_water_mark == Some(create_record(command.1)),
+            "mark: {high_water_mark:?} is called proven after a power cut during a later effect"
+        );
+        Ok(())
+    }
+}
+
+impl Bench<'_> {
+    fn get_driver(&mut self) -> anyhow::Result<&mut Box<dyn DiscreteDriver>> {
+        let open_driver =
+            || self.rig.get_drivers().open_discrete(&Slot::new(0), self.actuator, std::slice::from_ref(self.effect));
+        let driver = self.driver.take().map_or_else(open_driver, Ok).context("cannot open the driver")?;
+        Ok(self.driver.insert(driver))
+    }
+
+    fn count_effects(&self) -> u64 {
+        self.rig.count_effects(self.actuator)
+    }
+
+    fn cut_power(&mut self) -> anyhow::Result<()> {
+        (self.driver, self.id.boot) = (None, rand::random());
+        self.rig.restart_devices()?;
+        self.read_memory_id()
+    }
+
+    fn read_memory_id(&mut self) -> anyhow::Result<()> {
+        self.memory_id = self.query_device((MemoryId::NONE, 0))?.memory_id;
+        ensure!(self.memory_id != MemoryId::NONE, "memory ID: it is zero; expected a random one");
+        Ok(())
+    }
+
+    fn create_request(&mut self, (memory_id, sequence): Command, operation: DiscreteOperation) -> DiscreteRequest {
         self.id.number += 1;
-        DiscreteRequest { id: self.id, sequence: Sequence(sequence), operation }
+        DiscreteRequest {
+            id: self.id,
+            slot_version: self.slot_version,
+            memory_id,
+            sequence: Sequence(sequence),
+            operation,
+        }
     }
 
-    /// Retransmits `request` until it has a reply.
-    fn exchange_request(&mut self, request: &DiscreteRequest) -> anyhow::Result<DiscreteReply> {
+    /// Retransmits a request until it has a reply.
+    fn exchange_request(&mut self, command: Command, operation: DiscreteOperation) -> anyhow::Result<DiscreteReply> {
+        let (request, driver) = (self.create_request(command, operation), self.get_driver()?);
         wait_until("the device's reply", || {
-            let reply = std::iter::from_fn(|| self.driver.receive_reply()).find(|reply| reply.id == request.id);
+            let reply = std::iter::from_fn(|| driver.receive_reply()).find(|reply| reply.id == request.id);
             if reply.is_none() {
-                self.driver.send_request(request);
+                driver.send_request(&request);
             }
             Ok(reply)
         })
     }
 
-    fn query_device(&mut self, sequence: u64, command_boot: [u8; 8]) -> anyhow::Result<DiscreteReply> {
-        let token_request = self.create_request(0, DiscreteOperation::Mark(None));
-        let fencing_token = self.exchange_request(&token_request)?.fencing_token;
-        let query = DiscreteOperation::Query { command_boot, actuated_through: self.actuated_through, fencing_token };
-        let request = self.create_request(sequence, query);
-        self.exchange_request(&request)
+    fn query_device(&mut self, command: Command) -> anyhow::Result<DiscreteReply> {
+        self.exchange_request(command, DiscreteOperation::Query)
     }
 
-    /// `closure` has its fencing token, and how far ahead its deadline is.
-    fn request_mark(&mut self, closure: Option<(u64, i64)>) -> anyhow::Result<Option<Mark>> {
-        let closure = closure.map(|(fencing_token, remaining_ns)| Closure {
-            fencing_token,
-            mark: CLOSURE_MARK,
-            deadline_ns: read_monotonic_ns() + remaining_ns,
-        });
-        let request = self.create_request(0, DiscreteOperation::Mark(closure));
-        Ok(self.exchange_request(&request)?.mark)
+    fn raise_mark(&mut self, (memory_id, sequence): Command, remaining_ns: i64) -> anyhow::Result<DiscreteReply> {
+        let (record, deadline_ns) = (create_record(sequence), read_monotonic_ns() + remaining_ns);
+        self.exchange_request((memory_id, 0), DiscreteOperation::RaiseMark { record, deadline_ns })
     }
 
-    /// Returns a release whose deadline is `remaining_ns` ahead.
-    fn create_release(&mut self, (sequence, fencing_token): (u64, u64), remaining_ns: i64) -> DiscreteRequest {
-        let actuation = DiscreteActuation {
-            fencing_token,
-            digest: EXECUTION_MARK.digest,
+    /// Returns an actuation whose deadline is `remaining_ns` ahead.
+    fn create_actuation(&self, sequence: u64, remaining_ns: i64) -> DiscreteOperation {
+        DiscreteOperation::Execute(DiscreteActuation {
+            digest: create_record(sequence).digest,
             command_id: format!("conformance-{sequence}"),
-            action: "release-cargo".to_owned(),
+            effect: self.effect.name.clone(),
+            arguments: self.arguments.clone(),
             bound_frame: BOUND_FRAME,
             last_frame: BOUND_FRAME + WINDOW_FRAMES,
             deadline_ns: read_monotonic_ns() + remaining_ns,
-        };
-        self.actuated_through = self.actuated_through.max(Sequence(sequence));
-        self.create_request(sequence, DiscreteOperation::Execute(actuation))
+        })
     }
 
-    /// Sends a release, and waits for a reply.
-    fn send_release(&mut self, numbers: (u64, u64), remaining_ns: i64) -> anyhow::Result<()> {
-        let request = self.create_release(numbers, remaining_ns);
-        self.exchange_request(&request).map(drop)
-    }
-
-    fn expect_no_release(&mut self, rig: &dyn TestRig, numbers: (u64, u64), remaining_ns: i64) -> anyhow::Result<()> {
-        let release_count = rig.count_releases();
-        self.send_release(numbers, remaining_ns)?;
-        ensure!(
-            !observe_condition(|| rig.count_releases() != release_count),
-            "sequence number {} released cargo",
-            numbers.0
-        );
+    fn expect_status(&mut self, command: Command, expected: ExecutionStatus) -> anyhow::Result<()> {
+        let status = self.wait_for_outcome(command)?;
+        ensure!(status == expected, "sequence number {} is {status:?}; expected {expected:?}", command.1);
         Ok(())
     }
 
-    fn expect_no_repeat(&mut self, rig: &dyn TestRig, (executed, command_boot): (u64, [u8; 8])) -> anyhow::Result<()> {
-        [executed, executed - 1].into_iter().try_for_each(|sequence| {
-            let token = self.query_device(sequence, command_boot)?.fencing_token;
-            self.expect_no_release(rig, (sequence, token), TIMELY_NS)
+    fn expect_no_effect(&mut self, command: Command, remaining_ns: i64) -> anyhow::Result<()> {
+        let effect_count = self.count_effects();
+        self.query_device(command)?;
+        self.exchange_request(command, self.create_actuation(command.1, remaining_ns))?;
+        let has_operated = observe_condition(|| self.count_effects() != effect_count);
+        ensure!(!has_operated, "sequence number {} has operated the device", command.1);
+        Ok(())
+    }
+
+    fn wait_for_outcome(&mut self, command: Command) -> anyhow::Result<ExecutionStatus> {
+        wait_until("a status that is not in progress", || {
+            let status = self.query_device(command)?.status;
+            Ok((!matches!(status, ExecutionStatus::InProgress | ExecutionStatus::Applied { .. })).then_some(status))
         })
     }
 
     /// Actuates again while the device declines, as an actuator does, and returns the final status.
-    fn execute_release(&mut self, rig: &dyn TestRig, sequence: u64) -> anyhow::Result<ExecutionStatus> {
-        let expected_count = rig.count_releases() + 1;
-        let status = wait_until("the confirmation", || {
-            let DiscreteReply { status, fencing_token, .. } = self.query_device(sequence, self.id.boot)?;
-            match status {
-                ExecutionStatus::NotExecuted => self.send_release((sequence, fencing_token), TIMELY_NS).map(|()| None),
-                ExecutionStatus::InProgress => Ok(None),
-                _ => Ok(Some(status)),
+    fn execute_command(&mut self, sequence: u64) -> anyhow::Result<ExecutionStatus> {
+        let (command, expected_count) = ((self.memory_id, sequence), self.count_effects() + 1);
+        wait_until("the confirmation", || {
+            let mut status = self.query_device(command)?.status;
+            if status == ExecutionStatus::Executable {
+                status = self.exchange_request(command, self.create_actuation(sequence, TIMELY_NS))?.status;
             }
-        })?;
-        let window = BOUND_FRAME..=BOUND_FRAME + WINDOW_FRAMES;
-        ensure!(
-            matches!(status, ExecutionStatus::Executed { bound_frame: BOUND_FRAME, executed_frame } if window.contains(&executed_frame)),
-            "sequence number {sequence} is {status:?}; expected Executed in {window:?}"
-        );
-        let release_count = rig.count_releases();
-        ensure!(
-            release_count == expected_count,
-            "there are {release_count} releases at the confirmation; expected {expected_count}"
-        );
-        Ok(status)
+            if matches!(status, ExecutionStatus::Executable | ExecutionStatus::InProgress) {
+                return Ok(None);
+            }
+            let (window, effect_count) = (BOUND_FRAME..=BOUND_FRAME + WINDOW_FRAMES, self.count_effects());
+            let is_in_window = match status {
+                ExecutionStatus::Applied { bound_frame, executed_frame }
+                | ExecutionStatus::Executed { bound_frame, executed_frame } => {
+                    bound_frame == BOUND_FRAME && window.contains(&executed_frame)
+                }
+                _ => false,
+            };
+            ensure!(is_in_window, "sequence number {sequence} is {status:?}; expected Executed in {window:?}");
+            ensure!(
+                effect_count == expected_count,
+                "there are {effect_count} effects at the confirmation; expected {expected_count}"
+            );
+            Ok(matches!(status, ExecutionStatus::Executed { .. }).then_some(status))
+        })
     }
 }

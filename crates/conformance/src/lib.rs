@@ -1,7 +1,7 @@
 //! Checks that drivers and their devices keep the contract of [`gerrow_law::driver`].
 //!
 //! The checks play the actuator processes of aircraft 0, and judge by what a [`TestRig`] observes as well as by the
-//! devices' replies. They move the surface and release cargo, and they leave sequence numbers in the devices' memory, so
+//! devices' replies. They move the surface and operate devices, and they leave sequence numbers in the devices' memory, so
 //! run them on a test bench, and erase that memory before a flight.
 
 #![forbid(unsafe_code)]
@@ -35,8 +35,8 @@ pub trait TestRig {
     /// Returns the output that the surface is following, if it has had one.
     fn read_output(&self) -> Option<Values>;
 
-    /// Returns how often the cargo release has physically operated.
-    fn count_releases(&self) -> u64;
+    /// Returns how often the device of `actuator` has physically operated.
+    fn count_effects(&self, actuator: &str) -> u64;
 }
 
 /// Returns the first value of `probe`. `description` names the awaited condition in the error of a timeout.

@@ -2,10 +2,11 @@
 
 use anyhow::{Context, bail, ensure};
 use gerrow_law::driver::{
-    Mark, SAFE_STATE_MISSED_FRAMES, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver,
+    Mark, SAFE_STATE_MISSED_FRAMES, SignalLayout, Slot, SurfaceReport, SurfaceRequest, SurfacesActuation,
+    SurfacesDriver,
 };
-use gerrow_law::surface::{Closure, Epoch, LaneGrant, MAX_LANE_COUNT, SetpointHistory, Summary};
-use gerrow_law::{Digest, FRAME_NS, Frame, LawDescription, Sequence, Values};
+use gerrow_law::surface::{Closure, Epoch, LaneGrant, LaneVersions, MAX_LANE_COUNT, SetpointHistory, Summary};
+use gerrow_law::{Digest, FRAME_NS, FieldList, Frame, LawDescription, MemoryId, Sequence, Values};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use crate::{TestRig, observe_condition, wait_until};
@@ -31,7 +32,7 @@ pub fn check_surfaces_driver(rig: &mut dyn TestRig, law: &LawDescription, lane_c
     lanes.expect_no_move(rig, majority - 1, TIMELY_NS).context("majority: a minority must not move the surface")?;
 
     let old_token = lanes.boots.remove(0).fencing_token;
-    lanes.boots.insert(0, Boot::fence_lane(rig, 0)?);
+    lanes.boots.insert(0, Boot::fence_lane(rig, law, 0)?);
     let new_token = std::mem::replace(&mut lanes.boots[0].fencing_token, old_token);
     lanes.expect_no_move(rig, majority, TIMELY_NS).context("fence: a new boot must void the lane's earlier token")?;
     lanes.boots[0].fencing_token = new_token;
@@ -48,20 +49,44 @@ pub fn check_surfaces_driver(rig: &mut dyn TestRig, law: &LawDescription, lane_c
     lanes.epoch = flown_epoch;
     lanes.expect_no_move(rig, majority, TIMELY_NS).context("epoch: a record of an earlier epoch must be refused")?;
 
-    let mark = lanes.boots[0].request_report(Some(LATE_NS))?.durable_mark;
+    let mark = lanes.boots[0].request_report(Some((LATE_NS, MemoryId::NONE)))?.high_water_mark;
     ensure!(
         mark == Some(SETPOINT_MARK),
         "deadline: the mark is {mark:?} after a late closure; expected {SETPOINT_MARK:?}"
     );
-    let before = wait_until("the closure's mark", || {
-        Ok(Some(lanes.boots[0].request_report(Some(5 * FRAME_NS))?)
+    let raised = wait_until("the closure's mark", || {
+        Ok(Some(lanes.boots[0].request_report(Some((5 * FRAME_NS, MemoryId::NONE)))?)
             .filter(|report| report.durable_mark == Some(CLOSURE_MARK)))
+    })?;
+    ensure!(raised.is_mark_unproven, "mark: it is proven, although no request has named the surface's memory");
+    let before = wait_until("the proof of the mark", || {
+        let report = lanes.boots[0].request_report(Some((5 * FRAME_NS, raised.known_epochs.get_memory_id())))?;
+        Ok(Some(report).filter(|report| !report.is_mark_unproven))
     })?;
 
     drop(lanes);
     rig.restart_devices()?;
-    let after = Lanes::start_boots(rig, law, lane_count)?.boots[0].request_report(None)?;
-    check_restart(&before, &after)
+    let mut lanes = Lanes::start_boots(rig, law, lane_count)?;
+    check_restart(&before, &lanes.boots[0].request_report(None)?)?;
+    check_lane_move(&mut lanes.boots).context("versions")
+}
+
+/// The first lane moves to another host, and the others learn of that later.
+fn check_lane_move(boots: &mut [Boot]) -> anyhow::Result<()> {
+    let (moved, others) = boots.split_first_mut().expect("a surface has a lane");
+    (moved.id, moved.versions) = (rand::random(), LaneVersions { own: 1, latest: 1 });
+    moved.request_report(None)?;
+    others.iter_mut().for_each(|boot| boot.send_request(None));
+    let grants = moved.request_report(None)?.grants;
+    let versions = Vec::from_iter(grants.iter().flatten().map(|grant| grant.version));
+    ensure!(versions == [1], "the tokens have the versions {versions:?} after a lane's move; expected only its own, 1");
+    for boot in others {
+        boot.versions.latest = 1;
+        let grant = boot.request_report(None)?.grants[boot.lane];
+        let is_new = grant.is_some_and(|grant| grant.version == 1 && grant.fencing_token != boot.fencing_token);
+        ensure!(is_new, "lane {} has the grant {grant:?}; expected a new token of version 1", boot.lane);
+    }
+    Ok(())
 }
 
 fn check_restart(before: &SurfaceReport, after: &SurfaceReport) -> anyhow::Result<()> {
@@ -90,34 +115,53 @@ struct Boot {
     id: [u8; 8],
     request_count: u64,
     fencing_token: u64,
+    versions: LaneVersions,
 }
 
 impl Boot {
-    fn fence_lane(rig: &dyn TestRig, lane: usize) -> anyhow::Result<Self> {
-        let driver = rig.get_drivers().open_surfaces(0, lane).context("cannot open the driver")?;
-        let mut boot = Self { driver, lane, id: rand::random(), request_count: 0, fencing_token: 0 };
+    fn fence_lane(rig: &dyn TestRig, law: &LawDescription, lane: usize) -> anyhow::Result<Self> {
+        let signals = SignalLayout::from_fields(&law.output_fields)?;
+        let driver =
+            rig.get_drivers().open_surfaces(&Slot::new(0), lane, &signals).context("cannot open the driver")?;
+        let mut boot = Self {
+            driver,
+            lane,
+            id: rand::random(),
+            request_count: 0,
+            fencing_token: 0,
+            versions: LaneVersions::default(),
+        };
         boot.fencing_token = boot.request_report(None)?.grants[lane].map_or(0, |grant| grant.fencing_token);
         Ok(boot)
     }
 
-    /// Returns a report that answers a new request. With `closure_ns`, that has a closure whose deadline is so far ahead.
-    fn request_report(&mut self, closure_ns: Option<i64>) -> anyhow::Result<SurfaceReport> {
-        self.request_count += 1;
-        let (boot, number, epoch) = (self.id, self.request_count, Epoch(0));
-        let closure = closure_ns
-            .map(|remaining_ns| Closure { mark: CLOSURE_MARK, deadline_ns: read_monotonic_ns() + remaining_ns });
-        let request = SurfaceRequest {
-            boot,
-            number,
-            epoch,
+    /// Sends the current request once.
+    fn send_request(&mut self, closure: Option<Closure>) {
+        self.driver.send_request(&SurfaceRequest {
+            boot: self.id,
+            number: self.request_count,
+            epoch: Epoch(0),
             is_epoch_expired: false,
             marked_through: Default::default(),
             seed: None,
             closure,
-        };
-        let is_answer = |grant: LaneGrant| (grant.boot, grant.answered_number) == (boot, number);
+            versions: self.versions,
+        });
+    }
+
+    /// Returns a report that answers a new request. `closure` has how far ahead its deadline is, and the memory that it names.
+    fn request_report(&mut self, closure: Option<(i64, MemoryId)>) -> anyhow::Result<SurfaceReport> {
+        self.request_count += 1;
+        let (boot, number) = (self.id, self.request_count);
+        let closure = closure.map(|(remaining_ns, memory_id)| Closure {
+            mark: CLOSURE_MARK,
+            deadline_ns: read_monotonic_ns() + remaining_ns,
+            memory_id,
+        });
+        let is_answer =
+            |grant: LaneGrant| (grant.boot, grant.received_number, grant.answered_number) == (boot, number, number);
         wait_until("a report that answers the lane's request", || {
-            self.driver.send_request(&request);
+            self.send_request(closure);
             Ok(std::iter::from_fn(|| self.driver.receive_report())
                 .find(|report| report.grants[self.lane].is_some_and(is_answer)))
         })
@@ -137,10 +181,13 @@ struct Lanes<'a> {
 
 impl<'a> Lanes<'a> {
     fn start_boots(rig: &dyn TestRig, law: &'a LawDescription, lane_count: usize) -> anyhow::Result<Self> {
-        let mut boots = (0..lane_count).map(|lane| Boot::fence_lane(rig, lane)).collect::<anyhow::Result<Vec<_>>>()?;
-        let (field, mut output) =
-            (law.output_fields.first().context("the law has no output field")?, law.safe_output.clone());
-        output[0] += ((field.max - field.min) / 100.0).copysign(field.min.midpoint(field.max) - output[0]);
+        let mut boots =
+            (0..lane_count).map(|lane| Boot::fence_lane(rig, law, lane)).collect::<anyhow::Result<Vec<_>>>()?;
+        let (fields, mut numbers) = (&law.output_fields, law.output_fields.decode_words(&law.safe_output));
+        let field = fields.first().context("the law has no output field")?;
+        let offset = if field.is_float() { field.get_span() / 100.0 } else { 1.0 };
+        numbers[0] += offset.copysign(field.min.midpoint(field.max) - numbers[0]);
+        let output = fields.encode_numbers(numbers);
         Ok(Self {
             law,
             epoch: boots[0].request_report(None)?.epoch,
@@ -158,7 +205,14 @@ impl<'a> Lanes<'a> {
         self.sent_ns = now_ns;
         let frame = Frame::from_time_ns(now_ns);
         let digest = Digest(u128::from(frame.0).to_le_bytes());
-        let summary = Summary { epoch: self.epoch, frame, digest, setpoints: self.law.initial_setpoints, history };
+        let summary = Summary {
+            epoch: self.epoch,
+            frame,
+            digest,
+            setpoints: self.law.initial_settings,
+            history,
+            retained: <_>::default(),
+        };
         for &mut Boot { ref mut driver, fencing_token, .. } in &mut self.boots[..lane_count] {
             let (output, deadline_ns) = (self.output.clone(), now_ns + remaining_ns);
             driver.send_actuation(&SurfacesActuation { fencing_token, summary, output, deadline_ns });

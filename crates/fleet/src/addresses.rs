@@ -1,25 +1,66 @@
 //! The UDP address of each process.
 
+use std::collections::HashMap;
+use std::fmt::Display;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 
 use anyhow::{Context, bail, ensure};
 use gerrow_record::Process;
-use gerrow_runtime::{Endpoint, Routes};
+use gerrow_runtime::host_aliases::get_alias;
+use gerrow_runtime::{Endpoint, RelayAddresses, Routes};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{ApiAddress, Fleet, ProcessId};
 
-/// A host's ports, from `base_port` on: each gateway's ground link, two for each onboard process of each row,
-/// and two for the device process. In each *row* of as many aircraft as there are onboard hosts, a host
-/// runs each process once.
+/// A relay's prompt and background ports, and that of its ground link.
+const RELAY_PORT_COUNT: usize = 3;
+
+/// A host's ports, from `base_port` on: each gateway's ground link, three for each relay, two for each onboard process of each row,
+/// and two for the device process. In each *row*, a host runs each process for at most one aircraft.
+/// The rows that the base layout lacks follow the device process's ports.
 impl Fleet {
     pub fn count_ports(&self) -> usize {
-        self.get_row_offset((self.aircraft_count as usize).div_ceil(self.onboard_host_count)) + 2
+        self.get_row_offset(self.count_port_rows()) + 2
+    }
+
+    /// Returns the TCP port on which each supervisor answers the other hosts.
+    pub fn get_status_port(&self) -> u16 {
+        let is_api_port = |port: &u16| {
+            self.get_base_gateways().iter().any(|gateway| match gateway.api_address {
+                ApiAddress::Fixed(api) => api.port() == *port,
+                ApiAddress::HostPort(api_port) | ApiAddress::LoopbackPort(api_port) => api_port == *port,
+            })
+        };
+        let device_port = self.base_port + (self.count_ports() - 2) as u16;
+        (0..=device_port).rfind(|port| !is_api_port(port)).expect("there are more ports than gateways")
+    }
+
+    /// Returns the number of rows of the base layout.
+    pub(crate) fn count_port_rows(&self) -> usize {
+        (self.aircraft_count as usize).div_ceil(self.onboard_host_count)
+    }
+
+    /// Returns the number of rows whose ports are below 65536, also after a change to three lanes.
+    pub fn count_usable_port_rows(&self) -> usize {
+        let port_count = (1 << 16) - usize::from(self.base_port) - self.get_row_offset(0) - 2;
+        self.count_port_rows().max(port_count / (2 * (Process::PEER_COUNT - 1)))
+    }
+
+    /// An added gateway has the port of gateway 0, with which it shares no host.
+    fn get_gateway_offset(&self, gateway_index: usize) -> usize {
+        if gateway_index < self.get_base_gateways().len() { gateway_index } else { 0 }
+    }
+
+    /// Returns whether the fleet file gives the host by name, so that its address can change.
+    pub(crate) fn is_named_host(&self, host_index: usize) -> bool {
+        self.get_host_name(host_index).parse::<Ipv4Addr>().is_err()
     }
 
     fn get_row_offset(&self, row: usize) -> usize {
-        self.gateways.len() + row * 2 * (self.topology.count_peers() - 1)
+        self.get_base_gateways().len()
+            + Process::RELAYS.len() * RELAY_PORT_COUNT
+            + row * 2 * (self.topology.count_peers() - 1)
     }
 }
 
@@ -32,64 +73,42 @@ pub struct ReplicaAddresses {
     pub api: SocketAddr,
 }
 
-/// Stands for every address of a host whose name has not resolved. The kernel sends nothing to port 0, so each user of
-/// an address sees such a host as one that is down.
-const UNRESOLVED_ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
-
-/// A valid fleet with the addresses of its hosts.
+/// A valid fleet with the address, or the [alias](gerrow_runtime::host_aliases), of each host.
 #[derive(Clone, Debug)]
 pub struct AddressBook {
     pub fleet: Fleet,
-    host_addresses: Vec<Option<Ipv4Addr>>,
+    /// By host index. Any other host has the address that its name spells, or else an alias.
+    host_addresses: HashMap<usize, Ipv4Addr>,
+    /// Of the base layout.
+    port_row_count: usize,
+    port_count: usize,
 }
 
 impl AddressBook {
+    fn new(fleet: Fleet, host_addresses: HashMap<usize, Ipv4Addr>) -> Self {
+        Self { port_row_count: fleet.count_port_rows(), port_count: fleet.count_ports(), fleet, host_addresses }
+    }
+
+    /// Resolves every name once, so the book has no alias.
     pub fn resolve_hosts(fleet: Fleet) -> anyhow::Result<Self> {
-        let mut book = Self::create_unresolved(fleet)?;
-        book.resolve_remaining_hosts()?.into_iter().next().map_or(Ok(book), Err)
-    }
-
-    pub fn create_unresolved(fleet: Fleet) -> anyhow::Result<Self> {
         fleet.validate_ranges()?;
-        Ok(Self { host_addresses: vec![None; fleet.hosts.len()], fleet })
+        let host_addresses = fleet.hosts.par_iter().map(|host| resolve_host(host)).collect::<Result<Vec<_>, _>>()?;
+        validate_addresses(&Vec::from_iter(fleet.hosts.iter().map(String::as_str).zip(host_addresses.clone())))?;
+        Ok(Self::new(fleet, host_addresses.into_iter().enumerate().collect()))
     }
 
-    /// Returns the errors of the lookups that failed. If the addresses contradict each other, it fails and keeps none.
-    pub fn resolve_remaining_hosts(&mut self) -> anyhow::Result<Vec<anyhow::Error>> {
-        let hosts = self.fleet.hosts.par_iter().zip(&self.host_addresses);
-        let results: Vec<_> = hosts.map(|(host, address)| address.map_or_else(|| resolve_host(host), Ok)).collect();
-        let resolved: Vec<_> = self
-            .fleet
-            .hosts
-            .iter()
-            .zip(&results)
-            .filter_map(|(host, result)| Some((host, *result.as_ref().ok()?)))
-            .collect();
-        let is_loopback = resolved.iter().all(|(_, address)| address.is_loopback());
-        for (index, (host, address)) in resolved.iter().enumerate() {
-            ensure!(
-                !address.is_unspecified() && address.is_loopback() == is_loopback,
-                "host {host} resolves to {address}, which the other hosts can't reach; give its IPv4 address instead"
-            );
-            if let Some((other, _)) = resolved[..index].iter().find(|(_, earlier)| earlier == address) {
-                bail!("hosts {other} and {host} both resolve to {address}");
-            }
-        }
-        self.host_addresses = results.iter().map(|result| result.as_ref().ok().copied()).collect();
-        Ok(results.into_iter().filter_map(Result::err).collect())
-    }
-
-    pub fn list_unresolved_hosts(&self) -> Vec<usize> {
-        (0..self.host_addresses.len()).filter(|&host_index| self.host_addresses[host_index].is_none()).collect()
+    /// Returns the book of host `own_index` of a valid fleet, with an alias for each other named host.
+    pub(crate) fn create_with_aliases(fleet: Fleet, own_index: usize, own_address: Ipv4Addr) -> Self {
+        Self::new(fleet, [(own_index, own_address)].into())
     }
 
     pub fn get_host_address(&self, host_index: usize) -> Ipv4Addr {
-        *self.get_socket_address(host_index, 0).ip()
+        let parse_name = || self.fleet.get_host_name(host_index).parse().unwrap_or(get_alias(host_index));
+        self.host_addresses.get(&host_index).copied().unwrap_or_else(parse_name)
     }
 
     fn get_socket_address(&self, host_index: usize, port_offset: usize) -> SocketAddrV4 {
-        self.host_addresses[host_index]
-            .map_or(UNRESOLVED_ADDRESS, |ip| SocketAddrV4::new(ip, self.fleet.base_port + port_offset as u16))
+        SocketAddrV4::new(self.get_host_address(host_index), self.fleet.base_port + port_offset as u16)
     }
 
     /// Returns the endpoint of an onboard process, or of a gateway's replica: the one on host `own_host_index` if there
@@ -98,10 +117,13 @@ impl AddressBook {
         let fleet = &self.fleet;
         let offsets = match fleet.topology.iter_onboard().position(|process| process == id.process) {
             Some(index) => {
-                let offset = fleet.get_row_offset(id.aircraft as usize / fleet.onboard_host_count) + 2 * index;
+                let row = fleet.get_slot(id).port_row;
+                let trailing_port_count = self.port_count - fleet.get_row_offset(self.port_row_count);
+                let skipped_count = if row < self.port_row_count { 0 } else { trailing_port_count };
+                let offset = fleet.get_row_offset(row) + skipped_count + 2 * index;
                 [offset, offset + 1]
             }
-            None => [fleet.get_gateway_index(id.aircraft); 2],
+            None => [fleet.get_gateway_offset(fleet.get_gateway_index(id.aircraft)); 2],
         };
         let host_index = if fleet.is_on_host(id, own_host_index) { own_host_index } else { fleet.get_host(id) };
         let [prompt, background] = offsets.map(|offset| self.get_socket_address(host_index, offset));
@@ -114,15 +136,36 @@ impl AddressBook {
             let process = self.fleet.topology.iter_peers().nth(index).unwrap_or(Process::SURFACES);
             self.get_endpoint(ProcessId { aircraft, process }, own_host_index)
         });
-        Routes { peers, gateway_replicas: self.list_replicas(aircraft).iter().map(|replica| replica.link).collect() }
+        let relays = [0, 1].map(|index| {
+            self.get_relay_addresses(
+                self.fleet.get_host(ProcessId { aircraft, process: Process::CONTROLLERS[index] }),
+                index,
+            )
+        });
+        Routes {
+            peers,
+            relays,
+            gateway_replicas: self.list_replicas(aircraft).iter().map(|replica| replica.link).collect(),
+        }
+    }
+
+    pub fn get_relay_addresses(&self, host_index: usize, relay_index: usize) -> RelayAddresses {
+        let first_offset = self.fleet.get_base_gateways().len() + relay_index * RELAY_PORT_COUNT;
+        let [prompt, background, ground] =
+            [0, 1, 2].map(|index| self.get_socket_address(host_index, first_offset + index));
+        RelayAddresses { bus: Endpoint { prompt, background }, ground }
     }
 
     /// Returns the replicas of the aircraft's gateway.
     pub fn list_replicas(&self, aircraft: u32) -> Vec<ReplicaAddresses> {
-        let (gateway_index, gateway) = (self.fleet.get_gateway_index(aircraft), self.fleet.get_gateway(aircraft));
+        self.list_gateway_replicas(self.fleet.get_gateway_index(aircraft))
+    }
+
+    pub(crate) fn list_gateway_replicas(&self, gateway_index: usize) -> Vec<ReplicaAddresses> {
+        let gateway = &self.fleet.gateways[gateway_index];
         let get_addresses = |&host_index: &usize| ReplicaAddresses {
             host_index,
-            link: self.get_socket_address(host_index, gateway_index),
+            link: self.get_socket_address(host_index, self.fleet.get_gateway_offset(gateway_index)),
             api: match (gateway.api_address, self.get_host_address(host_index)) {
                 (ApiAddress::Fixed(address), _) => address,
                 (ApiAddress::LoopbackPort(port), ip) if !ip.is_loopback() => (Ipv4Addr::LOCALHOST, port).into(),
@@ -134,13 +177,28 @@ impl AddressBook {
 
     /// Returns the endpoint of the process that serves the host's devices and airframes.
     pub fn get_device_endpoint(&self, host_index: usize) -> Endpoint {
-        let [prompt, background] =
-            [2, 1].map(|offset| self.get_socket_address(host_index, self.fleet.count_ports() - offset));
+        let [prompt, background] = [2, 1].map(|offset| self.get_socket_address(host_index, self.port_count - offset));
         Endpoint { prompt, background }
     }
 }
 
-fn resolve_host(host: &str) -> anyhow::Result<Ipv4Addr> {
+/// Fails unless `hosts`, each with its address, can all reach each other.
+pub(crate) fn validate_addresses(hosts: &[(impl Display, Ipv4Addr)]) -> anyhow::Result<()> {
+    let is_loopback = hosts.iter().all(|(_, address)| address.is_loopback());
+    let mut hosts_by_address = HashMap::new();
+    for (host, address) in hosts {
+        ensure!(
+            address.octets()[0] != 0 && address.is_loopback() == is_loopback,
+            "host {host} resolves to {address}, which the other hosts can't reach; give its IPv4 address instead"
+        );
+        if let Some(other) = hosts_by_address.insert(address, host) {
+            bail!("hosts {other} and {host} both resolve to {address}");
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn resolve_host(host: &str) -> anyhow::Result<Ipv4Addr> {
     let addresses = (host, 0).to_socket_addrs().with_context(|| format!("cannot resolve host {host}"))?;
     let ipv4_addresses = addresses.filter_map(|address| match address {
         SocketAddr::V4(address) => Some(*address.ip()),

@@ -1,5 +1,6 @@
-//! The fleet file, which docs/deployment.md describes.
+//! The fleet file, which docs/reference/deployment.md describes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use gerrow_protocol::config::Tuning;
-use gerrow_record::Topology;
+use gerrow_record::{TailNumber, TailNumbers, Topology};
 use serde::Deserialize;
 
 use crate::{
@@ -25,6 +26,8 @@ struct FleetFile {
     /// 1 if it is omitted.
     version: Option<u32>,
     aircraft: u32,
+    #[serde(default)]
+    retired_aircraft: BTreeSet<u32>,
     hosts: Vec<String>,
     /// Further machines, which run only gateways.
     #[serde(default)]
@@ -32,13 +35,23 @@ struct FleetFile {
     /// Further machines, which run only airframes.
     #[serde(default)]
     airframe_hosts: Vec<String>,
+    #[serde(default)]
+    ground_interfaces: Vec<String>,
     surface_lanes: Option<Topology>,
+    #[serde(default)]
+    placement: crate::Placement,
     base_port: Option<u16>,
+    automatic_moves: Option<bool>,
     relays: Option<DisabledRelays>,
+    #[serde(default)]
+    require_tokens: bool,
     #[serde(default)]
     gateway: Vec<GatewayTable>,
     #[serde(default)]
     tuning: Tuning,
+    /// By aircraft number.
+    #[serde(default)]
+    tail_numbers: BTreeMap<String, TailNumber>,
 }
 
 #[derive(Default, Deserialize)]
@@ -51,6 +64,8 @@ struct GatewayTable {
     token_file: Option<PathBuf>,
     mavlink_base_port: Option<u16>,
     mavlink_signing_key_file: Option<PathBuf>,
+    #[serde(default)]
+    mavlink_unsigned_setpoints: bool,
 }
 
 /// Returns the contents of `path`. It stops reading beyond `max_byte_count`, so a device such as `/dev/zero` fails too.
@@ -61,7 +76,7 @@ pub fn read_bounded_file(path: &Path, max_byte_count: u64) -> anyhow::Result<Vec
     Ok(bytes)
 }
 
-/// The key `relays` of a version 1 fleet file or a scenario, which may only be `false` (journal/packet-sharing.md).
+/// The key `relays` of a version 1 fleet file or a scenario, which may only be `false` (journal/decisions/packet-sharing.md).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "bool")]
 pub struct DisabledRelays;
@@ -94,6 +109,16 @@ impl FleetFile {
     }
 }
 
+fn parse_tail_numbers(table: BTreeMap<String, TailNumber>) -> anyhow::Result<TailNumbers> {
+    let parse_entry = |(key, tail_number): (String, _)| {
+        // Otherwise `1` and `01` would name one aircraft twice.
+        let aircraft = key.parse().ok().filter(|aircraft: &u32| aircraft.to_string() == key);
+        let describe_key = || format!("[tail_numbers] has the key {key:?}; expected lines such as 0 = \"N412GF\"");
+        Ok((aircraft.with_context(describe_key)?, tail_number))
+    };
+    Ok(table.into_iter().map(parse_entry).collect::<anyhow::Result<BTreeMap<_, _>>>()?.try_into()?)
+}
+
 impl GatewayTable {
     fn into_settings(
         self,
@@ -124,11 +149,11 @@ impl GatewayTable {
             (None, None) => default_hosts,
         };
         Ok(GatewaySettings {
-            host_indexes,
-            api_address,
             token_file: self.token_file.map(|path| base_directory.join(path)),
             mavlink_base_port: self.mavlink_base_port,
             mavlink_signing_key_file: self.mavlink_signing_key_file.map(|path| base_directory.join(path)),
+            mavlink_unsigned_setpoints: self.mavlink_unsigned_setpoints,
+            ..GatewaySettings::new(host_indexes, api_address)
         })
     }
 }
@@ -143,7 +168,7 @@ impl Fleet {
     }
 
     /// Relative paths in `text` start at `base_directory`.
-    fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
         let text = text.trim_start_matches('\u{feff}');
         super::refuse_removed_tuning(&text.parse()?)?;
         let mut file: FleetFile = toml::from_str(text)?;
@@ -164,18 +189,25 @@ impl Fleet {
         };
         let mut fleet = Self {
             aircraft_count: file.aircraft,
+            retired_aircraft: file.retired_aircraft,
             onboard_host_count,
             airframe_host_indexes: (gateway_hosts.end..).take(file.airframe_hosts.len()).collect(),
             hosts: [file.hosts, file.gateway_hosts, file.airframe_hosts].concat(),
             topology: file.surface_lanes.unwrap_or(topology),
+            placement: file.placement,
             base_port: file.base_port.unwrap_or(DEFAULT_BASE_PORT),
             gateways: Vec::new(),
             tuning: file.tuning,
+            has_automatic_moves: file.automatic_moves.unwrap_or(true),
+            live: Default::default(),
+            tail_numbers: parse_tail_numbers(file.tail_numbers)?,
+            ground_interfaces: file.ground_interfaces,
         };
         for (index, table) in file.gateway.into_iter().enumerate() {
             let candidates = gateway_hosts.clone().chain(0..onboard_host_count).cycle().skip(index * replica_count);
             let default_hosts = if version == 1 { vec![0] } else { candidates.take(replica_count).collect() };
-            fleet.gateways.push(table.into_settings(&fleet, default_hosts, base_directory)?);
+            let settings = table.into_settings(&fleet, default_hosts, base_directory)?;
+            fleet.gateways.push(GatewaySettings { requires_tokens: file.require_tokens, ..settings });
         }
         fleet.validate_ranges()?;
         let (used_count, table_count) = (fleet.get_gateway_index(fleet.aircraft_count - 1) + 1, fleet.gateways.len());
@@ -261,6 +293,10 @@ mod tests {
             ("port = 1", "`port`"),
             ("relays = true", "delete the key `relays`"),
             ("base_port = 65530", "65530"),
+            ("tail_numbers = { 0 = 'N1', 8 = 'n1' }", "aircraft 0 and 8 both have the tail number N1"),
+            ("tail_numbers = { 9 = 'N1' }", "N1 is for aircraft 9"),
+            ("tail_numbers = { 1 = 'N1', 01 = 'N2' }", "the key \"01\""),
+            ("tail_numbers = { 0 = '412' }", "\"412\" is no tail number"),
         ] {
             assert!(parse_text(&format!("{prefix}\n{TEXT}")).unwrap_err().to_string().contains(expected));
         }

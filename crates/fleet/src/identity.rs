@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use gerrow_gateway::FleetId;
+use gerrow_journal::FleetId;
 use gerrow_runtime::files::find_quarantine_path;
 use gerrow_runtime::print_warning;
 
-use crate::keys::create_private_file;
+use crate::secret::create_private_file;
 
 const VERSION: &str = "1";
 

@@ -1,29 +1,38 @@
 //! A fleet: which processes exist, on which host each runs, and at which address.
 
 mod addresses;
+mod desired;
 mod file;
 mod identity;
 mod keys;
 mod layout;
+mod live;
 mod placement;
+mod registry;
+mod secret;
 pub mod supervisor;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+pub use gerrow_configuration::{FileHash, MAX_RELEASE_BYTES};
 use gerrow_law::LawDescription;
 use gerrow_protocol::config::{Fingerprint, Tuning};
-use gerrow_record::{Process, Topology};
+use gerrow_record::{LawHash, Process, TailNumbers, Topology};
+use gerrow_relay::MAX_LINK_COUNT;
 
 pub use addresses::AddressBook;
 pub use file::{DisabledRelays, read_bounded_file};
 pub use identity::{read_fleet_id, read_or_create_fleet_id};
-pub use keys::{HostKeys, peek_mirrored_secret, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
-pub use layout::{Generation, LayoutHistory, read_completed_generation, restore_completed_generation, transfer_data};
-pub use placement::compute_gateway_aircraft;
+pub use keys::{GatewayKeys, HostKeys};
+pub use live::{LiveConfigurations, MAX_ADDED_HOST_COUNT};
+pub use placement::{Placement, compute_gateway_aircraft};
+pub use registry::KeyRegistry;
+pub use secret::{peek_mirrored_secret, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;
 /// With 12 hosts or more, 4,000 aircraft then stay below port 16384.
@@ -75,6 +84,9 @@ pub struct ProcessId {
 
 impl fmt::Display for ProcessId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if Process::RELAYS.contains(&self.process) {
+            return self.process.fmt(formatter);
+        }
         write!(formatter, "{} of aircraft {}", self.process, self.aircraft)
     }
 }
@@ -95,16 +107,30 @@ pub struct GatewaySettings {
     /// The host of each replica: one or three.
     pub host_indexes: Vec<usize>,
     pub api_address: ApiAddress,
-    /// By default `tokens.json` in the host's directory.
+    /// Requires tokens on loopback too.
+    pub requires_tokens: bool,
+    /// Where an earlier release kept the tokens; by default `tokens.json` in the host's directory.
     pub token_file: Option<PathBuf>,
+    /// The token of a scenario's client.
+    pub runner_token: Option<String>,
     pub mavlink_base_port: Option<u16>,
     /// Holds the 32-byte key as hexadecimal.
     pub mavlink_signing_key_file: Option<PathBuf>,
+    pub mavlink_unsigned_setpoints: bool,
 }
 
 impl GatewaySettings {
     pub fn new(host_indexes: Vec<usize>, api_address: ApiAddress) -> Self {
-        Self { host_indexes, api_address, token_file: None, mavlink_base_port: None, mavlink_signing_key_file: None }
+        Self {
+            host_indexes,
+            api_address,
+            requires_tokens: false,
+            token_file: None,
+            runner_token: None,
+            mavlink_base_port: None,
+            mavlink_signing_key_file: None,
+            mavlink_unsigned_setpoints: false,
+        }
     }
 }
 
@@ -144,6 +170,11 @@ impl HostAllocation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fleet {
     pub aircraft_count: u32,
+    /// Those that the fleet file lists.
+    pub retired_aircraft: BTreeSet<u32>,
+    pub tail_numbers: TailNumbers,
+    /// The network interface of each ground link of a relay. With none, it has one link, from its host's address.
+    pub ground_interfaces: Vec<String>,
     /// Host names or IPv4 addresses.
     pub hosts: Vec<String>,
     /// The first this many hosts run onboard processes; the others run only gateways and airframes.
@@ -151,11 +182,15 @@ pub struct Fleet {
     /// If it is empty, each airframe is on one of its aircraft's onboard hosts.
     pub airframe_host_indexes: Vec<usize>,
     pub topology: Topology,
+    pub placement: Placement,
     /// Each host's lowest UDP port.
     pub base_port: u16,
-    /// They own consecutive, equal ranges of aircraft.
+    /// Those of the base layout own consecutive, equal ranges of its aircraft. Any added ones follow.
     pub gateways: Vec<GatewaySettings>,
     pub tuning: Tuning,
+    /// Whether the gateways move processes off slow and dead hosts. Only they read it.
+    pub has_automatic_moves: bool,
+    pub live: LiveConfigurations,
 }
 
 fn get_default_topology(onboard_host_count: usize) -> Topology {
@@ -196,9 +231,15 @@ impl Fleet {
             onboard_host_count,
             airframe_host_indexes: (gateway_hosts.end..host_count).collect(),
             topology: allocation.get_topology(host_count, gateway_count),
+            placement: Placement::default(),
             base_port: DEFAULT_BASE_PORT,
             gateways: (0..gateway_count as usize).map(create_gateway).collect(),
             tuning: Tuning::default(),
+            has_automatic_moves: true,
+            live: LiveConfigurations::default(),
+            tail_numbers: TailNumbers::default(),
+            retired_aircraft: BTreeSet::new(),
+            ground_interfaces: Vec::new(),
         }
     }
 
@@ -213,14 +254,39 @@ impl Fleet {
             (1..=self.hosts.len()).contains(&self.onboard_host_count),
             "hosts is empty, or has only gateway and airframe hosts; expected at least one onboard host"
         );
+        let link_count = self.ground_interfaces.len();
+        ensure!(
+            link_count <= MAX_LINK_COUNT,
+            "ground_interfaces has {link_count} names; expected at most {MAX_LINK_COUNT}"
+        );
+        for name in &self.ground_interfaces {
+            ensure!(
+                (1..=15).contains(&name.len()),
+                "ground_interfaces has {name:?}; expected an interface name of 1 to 15 bytes"
+            );
+        }
+        for (aircraft, tail_number) in self.tail_numbers.iter_entries() {
+            ensure!(
+                aircraft < aircraft_count,
+                "the tail number {tail_number} is for aircraft {aircraft}; the fleet has {aircraft_count}, numbered from 0"
+            );
+        }
+        if let Some(aircraft) = self.retired_aircraft.range(aircraft_count..).next() {
+            anyhow::bail!("retired_aircraft lists {aircraft}; the fleet has {aircraft_count}, numbered from 0");
+        }
+        ensure!(
+            self.placement == Placement::SixMachines || self.topology.has_redundant_lanes(),
+            "placement is \"three_machines\", which needs `surface_lanes = 3`"
+        );
         ensure!(!self.gateways.is_empty(), "the fleet has no gateway; expected at least one");
-        for (index, host) in self.hosts.iter().enumerate() {
+        let mut lowercase_names = BTreeSet::new();
+        for host in &self.hosts {
             let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
             let is_name = host.starts_with(char::is_alphanumeric) && host.chars().all(is_name_character);
             ensure!(is_name, "host {host:?} is not a host name or an IPv4 address");
-            ensure!(self.find_host(host) == Some(index), "host {host} is listed twice");
+            ensure!(lowercase_names.insert(host.to_ascii_lowercase()), "host {host} is listed twice");
         }
-        for GatewaySettings { host_indexes, .. } in &self.gateways {
+        for GatewaySettings { host_indexes, .. } in self.get_base_gateways() {
             let is_repeated = (1..host_indexes.len()).any(|index| host_indexes[..index].contains(&host_indexes[index]));
             ensure!(
                 matches!(host_indexes.len(), 1 | REPLICA_COUNT) && !is_repeated,
@@ -237,28 +303,28 @@ impl Fleet {
         self.tuning.validate_ranges().map_err(anyhow::Error::msg)
     }
 
+    /// Returns the highest index, since a removed host's name may be used again.
     pub fn find_host(&self, name: &str) -> Option<usize> {
-        self.hosts.iter().position(|host| host.eq_ignore_ascii_case(name))
+        let added_hosts = self.live.added_hosts.iter().map(|(&index, host)| (index, host));
+        Some(self.hosts.iter().enumerate().chain(added_hosts).rfind(|(_, host)| host.eq_ignore_ascii_case(name))?.0)
     }
 
-    /// Returns the hashes of this executable, of `law` and of the values that all hosts must share.
+    /// Returns the hashes of `law` and of the values that all hosts must share.
     pub fn compute_fingerprint(&self, law: &LawDescription) -> anyhow::Result<Fingerprint> {
         let truncate_hash = |hash: blake3::Hash| std::array::from_fn(|index| hash.as_bytes()[index]);
-        let executable = std::fs::File::open("/proc/self/exe").context("cannot read this executable")?;
-        let gateway_hosts: Vec<_> = self.gateways.iter().map(|gateway| &gateway.host_indexes).collect();
+        let gateway_hosts: Vec<_> = self.get_base_gateways().iter().map(|gateway| &gateway.host_indexes).collect();
         let Self { aircraft_count, onboard_host_count, topology, base_port, tuning, .. } = *self;
         let configuration = (
             aircraft_count,
             onboard_host_count,
             &self.airframe_host_indexes,
-            topology,
+            (topology, self.placement),
             base_port,
             gateway_hosts,
             tuning,
         );
         Ok(Fingerprint {
-            build: truncate_hash(blake3::Hasher::new().update_reader(executable)?.finalize()),
-            law: truncate_hash(blake3::hash(&postcard::to_stdvec(law)?)),
+            law: LawHash::compute_from(law).0.to_le_bytes(),
             configuration: truncate_hash(blake3::hash(&postcard::to_stdvec(&configuration)?)),
         })
     }
@@ -284,7 +350,7 @@ pub(crate) mod tests {
         for (hosts, aircraft_count, allocation, expected) in [
             ("a", 0, default, "aircraft is 0"),
             ("", 1, default, "hosts is empty"),
-            ("a", 4000, default, "96003 UDP ports"),
+            ("a", 4000, default, "96009 UDP ports"),
             ("a A", 1, default, "listed twice"),
             ("../a", 1, default, "not a host name"),
             ("a b", 1, HostAllocation { airframe_host_count: Some(9), ..default }, "at least one onboard host"),

@@ -1,13 +1,15 @@
-//! Which host runs each process (journal/placement.md).
+//! Which host runs each process (journal/decisions/placement.md).
 //!
 //! An aircraft's processes form *units*, each of which gets its own machine while there are enough. Consecutive
 //! aircraft start on consecutive hosts, so each host gets an equal number of each unit, with phases from all over the
-//! frame. It is arithmetic on the aircraft number, so the hosts need no coordinator.
+//! frame. This *computed placement* is arithmetic on the aircraft number. [Signed configurations](crate::live) replace it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use gerrow_configuration::Slot;
 use gerrow_record::{Manifest, Process, Role, Topology};
+use serde::{Deserialize, Serialize};
 
 use crate::{Fleet, GatewaySettings, ProcessId};
 
@@ -18,8 +20,20 @@ pub fn compute_gateway_aircraft(aircraft: u32, aircraft_count: u32, gateway_coun
     first..aircraft_count.min(first + range_length)
 }
 
+/// Over how many machines the frame path of an aircraft with three lanes is spread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// The lanes and the controllers are apart from the sensors and the channels.
+    #[default]
+    SixMachines,
+    /// Each has a sensor, a channel and a lane, and two have a controller. In the simulator it misses up to half fewer frames.
+    /// It is off, since a machine then has two computers; select it where machines stall (journal/decisions/three-machines.md).
+    ThreeMachines,
+}
+
 /// Returns the index of the unit of an onboard process or the airframe. The airframe is in the last one.
-fn get_unit(topology: Topology, process: Process) -> usize {
+fn get_unit(topology: Topology, placement: Placement, process: Process) -> usize {
     if topology == Topology::ONE_LANE {
         // The aircraft can't fly without the lane's machine anyway. With the sensors and `controller:0` there too, a
         // frame crosses the network twice instead of three times.
@@ -29,13 +43,14 @@ fn get_unit(topology: Topology, process: Process) -> usize {
             _ => 4,
         };
     }
-    match (process.get_role(), process.get_lane()) {
+    let unit = match (process.get_role(), process.get_lane()) {
         (Role::Channel(index) | Role::Sensor(index), _) => index,
         (Role::Controller(index), _) | (_, Some(index)) => 3 + index,
         // Apart from each other, and from the controllers, which hold the other copies of their outcomes.
         (Role::DiscreteActuator, _) => process.get_index() - Process::CARGO.get_index(),
         _ => 5,
-    }
+    };
+    if placement == Placement::ThreeMachines { unit % 3 } else { unit }
 }
 
 impl Fleet {
@@ -43,16 +58,39 @@ impl Fleet {
     pub fn get_host(&self, id: ProcessId) -> usize {
         match id.process {
             Process::GATEWAY => self.get_gateway(id.aircraft).host_indexes[0],
-            Process::AIRFRAME if !self.airframe_host_indexes.is_empty() => self.get_airframe_host(id.aircraft),
-            process => {
-                (id.aircraft as usize + get_unit(self.topology, process) * self.get_stride()) % self.onboard_host_count
-            }
+            _ => self.get_slot(id).host_index,
         }
+    }
+
+    /// `id` is an onboard process or an airframe.
+    pub(crate) fn get_slot(&self, id: ProcessId) -> Slot {
+        self.get_configuration(id.aircraft)
+            .map_or_else(|| self.compute_base_slot(id), |current| current.get_slot(id.process))
+    }
+
+    pub(crate) fn compute_base_slot(&self, ProcessId { aircraft, process }: ProcessId) -> Slot {
+        let (unit, stride) = (get_unit(self.get_base_topology(), self.placement, process), self.get_stride());
+        let offset = match (process.get_role(), self.count_units()) {
+            // They are not in the frame path, so they can stay apart from the controllers, on the next three hosts.
+            (Role::DiscreteActuator, 3) if stride == 1 => unit + 2,
+            (Role::DiscreteActuator, 3) => unit * stride + 1,
+            _ => unit * stride,
+        };
+        let host_index = match process {
+            Process::AIRFRAME if !self.airframe_host_indexes.is_empty() => self.get_airframe_host(aircraft),
+            _ => (aircraft as usize + offset) % self.onboard_host_count,
+        };
+        Slot { host_index, port_row: aircraft as usize / self.onboard_host_count, slot_version: 0 }
+    }
+
+    /// Returns on how many hosts an aircraft's frame path runs, if there are enough.
+    pub fn count_units(&self) -> usize {
+        get_unit(self.get_base_topology(), self.placement, Process::AIRFRAME) + 1
     }
 
     /// Returns the distance between the hosts of consecutive units, which spreads out a fleet with few aircraft.
     fn get_stride(&self) -> usize {
-        (self.onboard_host_count / (get_unit(self.topology, Process::AIRFRAME) + 1)).max(1)
+        (self.onboard_host_count / self.count_units()).max(1)
     }
 
     /// Aircraft whose first hosts are a multiple of the stride apart share their onboard hosts. They get the same few
@@ -65,7 +103,7 @@ impl Fleet {
 
     /// Returns the aircraft's position in the order in which the fleet's frames begin. Aircraft with the same placement
     /// are consecutive, so that a host handles their datagrams in one burst.
-    pub(crate) fn compute_phase_index(&self, aircraft: u32) -> u32 {
+    pub(crate) fn get_phase_index(&self, aircraft: u32) -> u32 {
         let host_count = self.onboard_host_count as u32;
         let first_host = aircraft % host_count;
         let preceding_count =
@@ -77,14 +115,14 @@ impl Fleet {
     pub fn is_on_host(&self, id: ProcessId, host_index: usize) -> bool {
         match id.process {
             Process::GATEWAY => self.get_gateway(id.aircraft).host_indexes.contains(&host_index),
-            _ => self.get_host(id) == host_index,
+            _ => self.get_host(id) == host_index && !self.is_stopped(id.aircraft),
         }
     }
 
     /// Returns the host's processes in ascending order, with a gateway once for each of its aircraft.
     pub fn iter_processes(&self, host_index: usize) -> impl Iterator<Item = ProcessId> {
         let processes = self.topology.iter_peers().chain([Process::AIRFRAME]);
-        (0..self.aircraft_count)
+        self.iter_aircraft()
             .flat_map(move |aircraft| processes.clone().map(move |process| ProcessId { aircraft, process }))
             .filter(move |&id| self.is_on_host(id, host_index))
     }
@@ -96,9 +134,19 @@ impl Fleet {
 
     /// Returns the hosts that run one of the aircraft's processes, its airframe or a replica of its gateway.
     pub fn list_hosts(&self, aircraft: u32) -> BTreeSet<usize> {
-        let processes = self.topology.iter_onboard().chain([Process::AIRFRAME]);
-        let hosts = processes.map(|process| self.get_host(ProcessId { aircraft, process }));
-        hosts.chain(self.get_gateway(aircraft).host_indexes.iter().copied()).collect()
+        self.list_configured_hosts(aircraft)
+            .into_iter()
+            .chain(self.get_gateway(aircraft).host_indexes.iter().copied())
+            .collect()
+    }
+
+    /// Returns [`Self::list_aircraft`] for each host of the base layout.
+    pub(crate) fn group_aircraft_by_host(&self) -> Vec<Vec<u32>> {
+        let mut aircraft_by_host = vec![Vec::new(); self.hosts.len()];
+        for aircraft in 0..self.aircraft_count {
+            self.list_hosts(aircraft).into_iter().for_each(|host_index| aircraft_by_host[host_index].push(aircraft));
+        }
+        aircraft_by_host
     }
 
     pub(crate) fn list_placement(&self) -> Vec<Vec<u32>> {
@@ -121,16 +169,36 @@ impl Fleet {
     }
 
     pub fn get_gateway_index(&self, aircraft: u32) -> usize {
-        aircraft as usize / self.get_gateway_aircraft(0).len()
+        let base_index = (aircraft.min(self.aircraft_count - 1) / self.count_gateway_aircraft()) as usize;
+        self.get_configuration(aircraft).map_or(base_index, |configuration| configuration.gateway_index)
+    }
+
+    /// Returns the number of gateways in the key file, or else of those to which the base layout gives aircraft.
+    pub(crate) fn count_gateways(&self) -> usize {
+        self.live.gateway_count.unwrap_or(self.aircraft_count.div_ceil(self.count_gateway_aircraft()) as usize)
+    }
+
+    fn count_gateway_aircraft(&self) -> u32 {
+        self.aircraft_count.div_ceil(self.get_base_gateways().len() as u32)
     }
 
     pub fn get_gateway(&self, aircraft: u32) -> &GatewaySettings {
         &self.gateways[self.get_gateway_index(aircraft)]
     }
 
-    /// Returns the aircraft that share a gateway with `aircraft`.
+    /// Returns the aircraft of the base layout that share a gateway with `aircraft`.
     pub fn get_gateway_aircraft(&self, aircraft: u32) -> Range<u32> {
-        compute_gateway_aircraft(aircraft, self.aircraft_count, self.gateways.len() as u32)
+        self.get_base_aircraft(self.get_gateway_index(aircraft))
+    }
+
+    /// Returns the aircraft that the base layout gives to a gateway.
+    pub fn get_base_aircraft(&self, gateway_index: usize) -> Range<u32> {
+        let base_count = self.get_base_gateways().len();
+        if gateway_index >= base_count {
+            return 0..0;
+        }
+        let first_aircraft = gateway_index as u32 * self.count_gateway_aircraft();
+        compute_gateway_aircraft(first_aircraft, self.aircraft_count, base_count as u32)
     }
 }
 
@@ -163,6 +231,27 @@ mod tests {
                     (14 * (400 / onboard_host_count)..=14 * 400usize.div_ceil(onboard_host_count)).contains(&count)
                 );
             }
+        }
+    }
+
+    #[test]
+    fn three_machines_form_disjoint_groups_and_keep_redundant_processes_apart() {
+        let frame_path = [&Process::COMPUTERS[..], &Process::SENSORS, &Process::LANES].concat();
+        let log_holders = [&Process::CONTROLLERS, &Process::ACTUATORS[1..]].concat();
+        for host_count in 5..=64 {
+            let placement = Placement::ThreeMachines;
+            let fleet = Fleet { placement, ..create_fleet(host_count, 400, Topology::THREE_LANES) };
+            for aircraft in 0..400 {
+                assert_eq!(count_hosts(&fleet, aircraft, &frame_path), 3);
+                for group in [&Process::CHANNELS[..], &Process::SENSORS, &Process::LANES, &log_holders] {
+                    assert_eq!(count_hosts(&fleet, aircraft, group), group.len(), "{host_count} hosts");
+                }
+            }
+            let list_hosts = |aircraft| {
+                BTreeSet::from(Process::LANES.map(|process| fleet.get_host(ProcessId { aircraft, process })))
+            };
+            let group_count = BTreeSet::from_iter((0..400).map(list_hosts)).len();
+            assert!(!fleet.onboard_host_count.is_multiple_of(3) || group_count == fleet.onboard_host_count / 3);
         }
     }
 

@@ -1,19 +1,29 @@
 // The aircraft view: its processes, recent frames, flight plots, commands and events.
 
-import { QUANTITIES } from "./actions.js";
 import { createCommandPanel } from "./command.js";
 import { getGatewayTimeMs, getStatus, sendRequest } from "./connection.js";
-import { createBadge, createElement, createNotFoundPanel, createPanel, formatAge, updateChildren } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createNotFoundPanel,
+  createPanel,
+  formatAge,
+  formatAircraft,
+  updateChildren,
+} from "./dom.js";
+import { createEffectChips, fetchEffects } from "./effects.js";
 import { createEventTable } from "./events.js";
 import { createHistoryTable } from "./history.js";
-import { createPlot } from "./plot.js";
+import { MAX_READING_AGE_MS, createPlot } from "./plot.js";
 import { PROCESS_GROUPS, createProcessChips, describeAlert } from "./processes.js";
+import { createSignalPanel, listLiveSeries } from "./signal-plots.js";
 import { createLiveTelemetry } from "./telemetry.js";
 
 /** @typedef {import("./api.js").AircraftDetail} AircraftDetail */
 
 const RECENT_ROW_COUNT = 8;
 const POLL_PERIOD_MS = 250;
+const POLLS_PER_EFFECT_REFRESH = 4;
 
 /** @param {import("./api.js").FrameStrip} strip @param {AircraftDetail} aircraft */
 function createFrameStrip({ process, frames }, aircraft) {
@@ -38,13 +48,19 @@ function createFrameStrip({ process, frames }, aircraft) {
   );
 }
 
-/** @param {AircraftDetail} aircraft @param {number} requestTimeMs */
-function createSummary(aircraft, requestTimeMs) {
+/** @param {AircraftDetail} aircraft @param {number} requestTimeMs
+ * @param {import("./effects.js").Effects | null} effects */
+function createSummary(aircraft, requestTimeMs, effects) {
   /** @param {string} label @param {import("./dom.js").Child[]} values */
   const createItem = (label, ...values) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, ...values));
   return [
-    createElement("h1", {}, `Aircraft ${aircraft.number}`, createBadge(aircraft.mode)),
+    createElement(
+      "h1",
+      {},
+      `Aircraft ${formatAircraft(aircraft.number, aircraft.tail_number)}`,
+      createBadge(aircraft.mode),
+    ),
     createElement(
       "dl",
       {},
@@ -53,8 +69,10 @@ function createSummary(aircraft, requestTimeMs) {
       ),
       createItem("Missed frames", aircraft.missed_frame_count?.toLocaleString("en") ?? "no data"),
       createItem("Data age", formatAge(aircraft.data_age_ms, requestTimeMs)),
+      createItem("Position", createElement("a", { href: `#/map?aircraft=${aircraft.number}` }, "Show on map")),
     ),
-    // The line is always there, so that an alert does not move the controls.
+    // Both lines are always there, so that neither moves the controls.
+    createElement("p", { class: "effects muted" }, "In effect: ", ...createEffectChips(effects)),
     createElement("p", { class: `alert ${aircraft.alert}`, role: "status" }, describeAlert(aircraft) || "No alert"),
   ];
 }
@@ -73,9 +91,13 @@ export function createAircraftView(session, number) {
   let detailTimeMs = 0;
   /** @type {import("./api.js").Point[]} */
   let points = [];
+  /** @type {import("./effects.js").Effects | null} */
+  let effects = null;
+  let pollCount = 0;
   const commandPanel = createCommandPanel(session, number, () => detail);
   const history = createHistoryTable(session);
   const telemetry = createLiveTelemetry(number);
+  const signals = createSignalPanel();
   const events = createEventTable();
   const eventsLink = createElement("a", { href: `#/events?aircraft=${number}` }, "Show all");
   commandPanel.element.classList.add("controls");
@@ -86,6 +108,7 @@ export function createAircraftView(session, number) {
     plots,
     commandPanel.element,
     createPanel("Last 64 frames", strips, legend),
+    signals.element,
     createPanel("Recent commands", history.element),
     createPanel("Recent events", events.element, createElement("footer", {}, eventsLink)),
   );
@@ -96,15 +119,18 @@ export function createAircraftView(session, number) {
 
   function renderAircraft() {
     const nowMs = getGatewayTimeMs();
-    updateChildren(summary, createSummary(detail, detailTimeMs));
+    updateChildren(summary, createSummary(detail, detailTimeMs, effects));
     updateChildren(
       plots,
-      QUANTITIES.map((quantity) => createPlot(quantity, points, nowMs)),
+      listLiveSeries().map((series) => createPlot(series, points, nowMs)),
     );
     updateChildren(
       strips,
       detail.recent_frames.map((strip) => createFrameStrip(strip, detail)),
     );
+    const ageMs = (detail.sample_age_ms ?? Infinity) + performance.now() - detailTimeMs;
+    signals.renderSignals(ageMs < MAX_READING_AGE_MS ? detail : null);
+    commandPanel.showSettings();
     showContent(content);
   }
 
@@ -121,12 +147,13 @@ export function createAircraftView(session, number) {
       return;
     }
     await Promise.all([history, events].map((table) => table.loadPage({ aircraft: number, limit: RECENT_ROW_COUNT })));
+    if (pollCount++ % POLLS_PER_EFFECT_REFRESH === 0) effects = await fetchEffects(number);
   }
 
   return {
     element,
     poll: { periodMs: POLL_PERIOD_MS, sendRequests: refreshView },
-    renderSession: commandPanel.renderOutcomes,
+    renderSession: commandPanel.renderPanel,
     renderAges: () => content.parentNode && performance.now() - detailTimeMs > 2 * POLL_PERIOD_MS && renderAircraft(),
   };
 }

@@ -17,8 +17,9 @@ let currentUrl = PAGE_URL;
 let streamController = new AbortController();
 /** The gateway's Unix time minus `performance.now()`. The operator's own wall clock is never read. */
 let clockOffsetMs = 0;
-/** @type {import("./api.js").Action[]} */
-let actions = [];
+let idPrefix = "";
+/** @type {import("./api.js").OtherGateway[]} */
+let otherGateways = [];
 
 /** `status` is 0 if no reply arrived. */
 class RequestError extends Error {
@@ -28,6 +29,9 @@ class RequestError extends Error {
     this.status = status;
   }
 }
+
+/** The gateway has stored nothing, and can't tell whether a lost journal had the command's ID. */
+export class UnprovenIdError extends RequestError {}
 
 /** @param {unknown} error */
 export function getStatus(error) {
@@ -74,6 +78,12 @@ async function sendToReplica(url, method, path, headers, body) {
   } catch {
     throw new RequestError(0, "no reply from the gateway");
   }
+  if (response.status === 503 && reply.id_prefix) {
+    const owner = findOtherGateway(Number(path.match(/^aircraft\/(\d+)/)?.[1]));
+    if (owner) owner.id_prefix = reply.id_prefix;
+    else idPrefix = reply.id_prefix;
+    throw new UnprovenIdError(response.status, reply.error);
+  }
   if (response.status >= 500) throw new RequestError(response.status, reply.error);
   return { url, response, reply };
 }
@@ -100,17 +110,18 @@ export async function sendRequest(method, path, createBody, extraHeaders) {
   return reply;
 }
 
-/** Reads the gateway's clock, its replicas and the ranges of its actions. */
+/** Reads the gateway's clock, its replicas and the prefix of new IDs. */
 export async function refreshGateway() {
   /** @type {import("./api.js").GatewayDescription} */
   const gateway = await sendRequest("GET", "gateway");
-  actions = gateway.actions;
+  idPrefix = gateway.id_prefix ?? idPrefix;
+  otherGateways = gateway.other_gateways ?? [];
   const urls = gateway.replicas.map((url) => new URL(url).href);
   // Behind a proxy, the choice of a replica is the proxy's, and the token must not bypass its TLS.
   replicaUrls = urls.includes(PAGE_URL) ? urls : [PAGE_URL];
-  if (gateway.clock_error) {
+  if (gateway.clock_error || !idPrefix) {
     currentUrl = replicaUrls[(replicaUrls.indexOf(currentUrl) + 1) % replicaUrls.length];
-    throw new RequestError(503, gateway.clock_error);
+    throw new RequestError(503, gateway.clock_error ?? "the gateway has no leader");
   }
   // The reply's delay makes the estimate early, never late, so it cannot extend a command's time to live.
   clockOffsetMs = gateway.time_unix_ms - performance.now();
@@ -120,9 +131,18 @@ export function getGatewayTimeMs() {
   return Math.floor(performance.now() + clockOffsetMs);
 }
 
-/** @param {string} action */
-export function getValueRange(action) {
-  return actions.find(({ name }) => name === action)?.range;
+/** @param {number} aircraft */
+function findOtherGateway(aircraft) {
+  return otherGateways.find((gateway) => gateway.active_aircraft.includes(aircraft));
+}
+
+export function listUnreachableGateways() {
+  return otherGateways.filter((gateway) => gateway.error);
+}
+
+/** @param {number} aircraft */
+export function getIdPrefix(aircraft) {
+  return findOtherGateway(aircraft)?.id_prefix ?? idPrefix;
 }
 
 /**
@@ -135,7 +155,7 @@ export async function watchEvents(signal, handleEvent) {
   while (!signal.aborted) {
     streamController = new AbortController();
     try {
-      const options = { headers: createHeaders(), signal: streamController.signal };
+      const options = { headers: { ...createHeaders(), Prefer: "changes" }, signal: streamController.signal };
       const response = await fetch(`${currentUrl}v1/events`, options);
       const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
       let [partialLine, type] = ["", ""];

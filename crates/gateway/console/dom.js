@@ -5,6 +5,7 @@
 const SVG_TAGS = new Set(["svg", "path", "rect", "text"]);
 const DOUBLE_CLICK_INTERVAL_MS = 500;
 const DOUBLE_CLICK_RADIUS_PX = 12;
+const MAX_LISTED_COUNT = 10;
 
 /**
  * An attribute whose value is `false` is left out.
@@ -106,9 +107,22 @@ export function addButtonListener(parent, name, handleClick) {
   });
 }
 
+/** By aircraft number. @type {Map<number, string | null>} */
+let tailNumbers = new Map();
+
+/** @param {import("./api.js").Aircraft[]} fleet */
+export function setTailNumbers(fleet) {
+  tailNumbers = new Map(fleet.map(({ number, tail_number }) => [number, tail_number]));
+}
+
+/** Returns "7", or "7 (N412GF)". @param {number} number */
+export function formatAircraft(number, tailNumber = tailNumbers.get(number)) {
+  return tailNumber ? `${number} (${tailNumber})` : `${number}`;
+}
+
 /** @param {number} number */
 export function createAircraftLink(number) {
-  return createElement("a", { href: `#/aircraft/${number}` }, `Aircraft ${number}`);
+  return createElement("a", { href: `#/aircraft/${number}` }, `Aircraft ${formatAircraft(number)}`);
 }
 
 /** Returns the URL of the flight around a past time. @param {number} number @param {number} timeUnixMs */
@@ -129,6 +143,12 @@ export function createPanel(title, ...children) {
 /** @param {string} text */
 export function createNotFoundPanel(text) {
   return createPanel("Not found", `${text} `, createElement("a", { href: "#/" }, "Show the fleet"));
+}
+
+/** @param {number[]} numbers */
+export function formatNumbers(numbers) {
+  const omittedCount = numbers.length - MAX_LISTED_COUNT;
+  return numbers.slice(0, MAX_LISTED_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
 /** Returns `YYYY-MM-DD HH:MM:SS` in UTC. @param {number} timeUnixMs */

@@ -8,17 +8,23 @@ import { createRow, createTable } from "./table.js";
 /** @typedef {import("./api.js").AircraftEvent} AircraftEvent */
 
 const KINDS = `safe_state_entered safe_state_left restarted started silent faulty disk_failed recovered excluded
-  replica_failed replica_recovered
+  replica_failed replica_recovered surface_unreachable
   readmitted switchover frames_missed unreachable reachable events_lost alert_acknowledged
   gap_opened gap_closed gap_waived`.split(/\s+/);
 
+/** The gateway stores its own events under the number of its first aircraft. @param {AircraftEvent} event */
+export function isGatewayEvent({ kind, process }) {
+  return kind.startsWith("replica_") || (kind === "restarted" && process === "gateway");
+}
+
 /** @param {AircraftEvent} event */
-function createEventRow({ time_unix_us, aircraft, kind, cause, frame }) {
+function createEventRow(event) {
+  const { time_unix_us, aircraft, kind, cause, frame } = event;
   const timeMs = time_unix_us / 1000;
   const title = `Show the flight around ${frame === null ? "this time" : `frame ${frame}`}`;
   const cells = {
     time: [createElement("a", { href: getFlightUrl(aircraft, timeMs), title }, formatTime(timeMs))],
-    aircraft: [createAircraftLink(aircraft)],
+    aircraft: [isGatewayEvent(event) ? "Gateway" : createAircraftLink(aircraft)],
     kind: [createBadge(kind)],
     cause: [cause],
   };
@@ -33,11 +39,16 @@ export function createEventTable() {
 
   /** Returns the `before` of the next page, or null at the end. @param {import("./api.js").Query} query */
   async function loadPage(query) {
-    const { events, next } = await searchEvents(query);
+    const page = await searchEvents(query);
+    const events = page.events.filter((event) => !("aircraft" in query && isGatewayEvent(event)));
     table.showItems(events, JSON.stringify(query) !== shownQuery);
     shownQuery = JSON.stringify(query);
-    emptyText.textContent = events.length ? "" : "No events.";
-    return next;
+    emptyText.textContent = events.length
+      ? ""
+      : page.next === null
+        ? "No events."
+        : "No match yet; search older events.";
+    return page.next;
   }
 
   return { element: createElement("div", { class: "events" }, table.element, emptyText), loadPage };

@@ -1,15 +1,14 @@
 // The fleet view: one row for each aircraft, the worst first, and one setpoint for the selected ones.
 
-import { HAZARD_LABELS } from "./actions.js";
-import { getValueRange } from "./connection.js";
+import { getAction, isHazard } from "./actions.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, formatAge, updateChildren } from "./dom.js";
+import { generateNonce } from "./ids.js";
 import { InputError } from "./input.js";
 import { createOutcomeList, needsAttention } from "./outcomes.js";
 import { MAX_READING_AGE_MS } from "./plot.js";
 import { PROCESS_GROUPS, createProcessChips, describeAlert, listRecentRestarts } from "./processes.js";
 import { bindFilterForm, getRoute, storeParameters } from "./route.js";
 import { confirmGroupChange, createSetpointForms } from "./setpoints.js";
-import { generateId } from "./submissions.js";
 import { createRow, createTable } from "./table.js";
 
 /** @typedef {import("./api.js").Aircraft} Aircraft */
@@ -22,7 +21,7 @@ const DEFAULT_ROW_COUNT = 40;
 
 /** Missed frames are left out: they accumulate, so they would reorder rows that need no attention.
  * @param {Aircraft} first @param {Aircraft} second */
-function compareSeverity(first, second) {
+export function compareSeverity(first, second) {
   return (
     ALERT_LEVELS.indexOf(first.alert) - ALERT_LEVELS.indexOf(second.alert) ||
     first.healthy_channel_count - second.healthy_channel_count ||
@@ -32,19 +31,25 @@ function compareSeverity(first, second) {
   );
 }
 
-/** An aircraft matches if any number or range in `search` covers it, and its mode or alert has every other word.
+/** An aircraft matches if any number, range or tail number in `search` covers it, and its text has every other word.
  * @param {Aircraft[]} fleet @param {string} search */
-function searchFleet(fleet, search) {
-  const terms = search.toLowerCase().match(/\d+\s*-\s*\d+|[^\s,]+/g) ?? [];
+export function searchFleet(fleet, search) {
+  /** @type {string[]} */
+  const terms = search.toLowerCase().match(/\d+\s*-\s*\d+(?![^\s,])|[^\s,]+/g) ?? [];
   const isRange = (/** @type {string} */ term) => /^\d+(\s*-\s*\d+)?$/.test(term);
   const ranges = terms.filter(isRange).map((term) => term.split("-").map(Number));
-  const words = terms.filter((term) => !isRange(term));
+  const isTailNumber = (/** @type {string} */ term) => fleet.some((other) => other.tail_number === term.toUpperCase());
+  const named = fleet.filter(({ tail_number }) => tail_number && terms.includes(tail_number.toLowerCase()));
+  ranges.push(...named.map(({ number }) => [number]));
+  const words = terms.filter((term) => !isRange(term) && !isTailNumber(term));
   return fleet.filter((aircraft) => {
-    const { number, mode, alert } = aircraft;
+    const { number, tail_number, mode, alert } = aircraft;
     const isCovered = !ranges.length || ranges.some(([first, last = first]) => first <= number && number <= last);
     return (
       isCovered &&
-      words.every((word) => `aircraft ${mode} ${alert} ${describeAlert(aircraft)}`.toLowerCase().includes(word))
+      words.every((word) =>
+        `aircraft ${tail_number ?? ""} ${mode} ${alert} ${describeAlert(aircraft)}`.toLowerCase().includes(word),
+      )
     );
   });
 }
@@ -84,23 +89,32 @@ function createCounters(fleet) {
   const shownMode = countModes("connecting") ? "connecting" : "flying";
   return [
     createCounter(`of ${fleet.length} ${shownMode}`, countModes(shownMode)),
-    createCounter("critical", countAlerts("critical"), "critical"),
+    countModes("connecting")
+      ? createCounter(
+          "critical or not yet known",
+          fleet.filter(({ alert, mode }) => alert === "critical" || mode === "connecting").length,
+          countAlerts("critical") ? "critical" : "warning",
+        )
+      : createCounter("critical", countAlerts("critical"), "critical"),
     createCounter("with a warning", countAlerts("warning"), "warning"),
-    createCounter("missed frames", missedCount),
+    createCounter(
+      fleet.some((aircraft) => aircraft.missed_frame_count === null) ? "or more missed frames" : "missed frames",
+      missedCount,
+    ),
   ];
 }
 
-/** @param {import("./main.js").Session} session @param {Set<number>} selection */
-function createGroupPanel(session, selection) {
-  const { operator, store } = session;
-  const isSetpoint = (/** @type {import("./submissions.js").Submission} */ { request }) =>
-    !(request.action in HAZARD_LABELS);
+/** @param {import("./main.js").Session} session */
+function createGroupPanel(session) {
+  const { operator, store, selection } = session;
+  const isSetpoint = (/** @type {import("./submissions.js").Submission} */ { request }) => !isHazard(request.action);
   const outcomes = createOutcomeList(store, isSetpoint, true);
+  const getValueRange = (/** @type {string} */ action) => getAction(action)?.setpoint?.range;
   const { forms, message } = createSetpointForms(operator, getValueRange, async (quantity, value) => {
     const selected = (session.fleet ?? []).filter(({ number }) => selection.has(number));
     if (!selected.length) throw new InputError("no aircraft is selected");
     if (!(await confirmGroupChange(store, selected, quantity, value))) return false;
-    const targets = selected.map(({ number }) => ({ aircraft: number, id: generateId() }));
+    const targets = selected.map(({ number }) => ({ aircraft: number, nonce: generateNonce() }));
     store.submitCommands(targets, quantity.action, value);
     return true;
   });
@@ -120,9 +134,8 @@ function createGroupPanel(session, selection) {
 
 /** @param {import("./main.js").Session} session @returns {import("./main.js").View} */
 export function createFleetView(session) {
-  /** It is not in the URL, so that no link can choose a command's targets. @type {Set<number>} */
-  const selection = new Set();
-  const groupPanel = createGroupPanel(session, selection);
+  const { selection } = session;
+  const groupPanel = createGroupPanel(session);
   const counters = createElement("div", { class: "counters" });
   const table = createTable(
     HEADINGS,

@@ -1,15 +1,15 @@
 // The guard in front of a non-repeatable command.
 
-import { HAZARD_LABELS, isFinal } from "./actions.js";
+import { describeEffect, getAction, hasSameTarget, isFinal, isProtective } from "./actions.js";
 import { searchHistory } from "./api.js";
 import { getGatewayTimeMs, getMessage } from "./connection.js";
 import { clearConfirmation, requestConfirmation } from "./dialog.js";
-import { createElement, formatAge } from "./dom.js";
+import { createElement, formatAge, formatAircraft } from "./dom.js";
 import { pollUntilAborted } from "./polling.js";
 
 const EXAMINED_COMMAND_COUNT = 50;
 const HISTORY_PERIOD_MS = 500;
-const RECOVERY_NOTICE = "The gateway is catching up from the aircraft; an earlier execution may be missing.";
+const INCOMPLETE_NOTICE = "The aircraft's history is incomplete; an earlier execution may be missing.";
 
 /** @typedef {import("./api.js").Outcome & {id: string}} EarlierCommand */
 
@@ -34,12 +34,13 @@ function describeEarlierCommands(commands) {
 }
 
 /** Returns whether the operator confirmed the command.
- * @param {import("./submissions.js").SubmissionStore} store @param {number} aircraft @param {string} action
- * @param {string} id */
-export async function confirmHazard(store, aircraft, action, id) {
+ * @param {import("./submissions.js").SubmissionStore} store @param {number} aircraft
+ * @param {import("./actions.js").Request} request @param {string} id */
+export async function confirmHazard(store, aircraft, request, id) {
+  const { action } = request;
   const ownCommands = store
     .listSubmissions()
-    .filter((submission) => submission.aircraft === aircraft && submission.request.action === action)
+    .filter((submission) => submission.aircraft === aircraft && hasSameTarget(submission.request, request))
     .map(({ request, outcome }) => ({ ...outcome, id: request.id }));
   const isOther = (/** @type {{id: string}} */ command) => command.id !== id;
 
@@ -54,16 +55,20 @@ export async function confirmHazard(store, aircraft, action, id) {
 
   async function refreshNotice() {
     const query = { aircraft, action, limit: EXAMINED_COMMAND_COUNT };
-    const { commands, failure, isRecovering } = await searchHistory(query).then(
-      (page) => ({ commands: page.commands, failure: "", isRecovering: page.is_recovering }),
+    const { commands, failure, isIncomplete } = await searchHistory(query).then(
+      (page) => ({
+        commands: page.commands.filter((command) => hasSameTarget(command, request)),
+        failure: "",
+        isIncomplete: page.incomplete_aircraft.length > 0,
+      }),
       (error) => ({
         commands: [],
         failure: `The history could not be checked: ${getMessage(error)}.`,
-        isRecovering: false,
+        isIncomplete: false,
       }),
     );
     if (controller.signal.aborted) return;
-    failureNotice.textContent = isRecovering ? RECOVERY_NOTICE : failure;
+    failureNotice.textContent = isIncomplete ? INCOMPLETE_NOTICE : failure;
     if (failure) return;
     const absentOwnCommands = ownCommands.filter((own) => commands.every((command) => command.id !== own.id));
     notice.textContent = describeEarlierCommands([...commands, ...absentOwnCommands].filter(isOther));
@@ -85,16 +90,17 @@ export async function confirmHazard(store, aircraft, action, id) {
     ? `This is a new command. ${hasOpenCommand ? "It and the earlier one can both execute. " : ""}` +
       "It cannot be undone once it has executed."
     : "This retries the earlier command under the same ID. If that is refused or lost within 10 s, " +
-      "a new command is sent in its place.";
+      `a new command ${isProtective(action) ? "is" : "can be"} sent in its place.`;
+  const label = getAction(action)?.label ?? action;
   const isConfirmed = await requestConfirmation({
-    title: `${HAZARD_LABELS[action]} on aircraft ${aircraft}?`,
+    title: `${describeEffect(request)} on aircraft ${formatAircraft(aircraft)}?`,
     paragraphs: [
       notice,
       failureNotice,
       createElement("p", {}, warning),
       createElement("p", { class: "muted" }, "Command ID ", createElement("code", {}, id)),
     ],
-    confirmLabel: HAZARD_LABELS[action],
+    confirmLabel: label,
     aircraft,
   });
   controller.abort();

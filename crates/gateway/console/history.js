@@ -1,24 +1,15 @@
 // The command history: a table of commands with their stages, and the view that searches it.
 
-import {
-  HAZARD_LABELS,
-  MAX_TTL_MS,
-  QUANTITIES,
-  describeOutcome,
-  describeRequest,
-  isFinal,
-  isPermitted,
-} from "./actions.js";
+import { MAX_TTL_MS, describeOutcome, describeRequest, isFinal, isPermitted, listActionNames } from "./actions.js";
 import { getCommandPath, searchHistory } from "./api.js";
 import { RETRY_DELAY_MS, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
-import { addButtonListener, createAircraftLink, createBadge, createElement, formatTime } from "./dom.js";
+import { addButtonListener, createAircraftLink, createBadge, createElement, formatNumbers, formatTime } from "./dom.js";
 import { createFilterInput, createFilterSelect, createSearchView } from "./search.js";
 import { createRow, createTable } from "./table.js";
 
 /** @typedef {import("./api.js").Command} Command @typedef {import("./api.js").Operator} Operator */
 
 const STATES = ["queued", "sent", "bound", "executed", "failed", "refused", "lost", "unknown"];
-const ACTIONS = [...QUANTITIES.map(({ action }) => action), ...Object.keys(HAZARD_LABELS)];
 const HEADINGS = ["Time (UTC)", "ID", "Aircraft", "Command", "State", "Cause and stages (ms)", "Operator", ""];
 
 /** @param {Command} command */
@@ -59,6 +50,7 @@ function createCommandRow(command, operator) {
 /** @param {import("./main.js").Session} session */
 export function createHistoryTable({ operator, store }) {
   const emptyText = createElement("p", { class: "muted" });
+  const incompleteNotice = createElement("p", { class: "incomplete", role: "status" });
   const cancelError = createElement("p", { class: "alert critical", role: "alert" });
   const table = createTable(
     HEADINGS,
@@ -96,12 +88,14 @@ export function createHistoryTable({ operator, store }) {
 
   /** Returns the `before` of the next page, or null at the end. @param {Record<string, string | number>} query */
   async function loadPage(query) {
-    const { commands, next, is_recovering } = await searchHistory(query);
+    const { commands, next, incomplete_aircraft } = await searchHistory(query);
     table.showItems(commands, JSON.stringify(query) !== shownQuery);
     shownQuery = JSON.stringify(query);
     const noMatchText = next === null ? "No commands." : "No match yet; search older commands.";
-    emptyText.textContent = commands.length ? "" : noMatchText;
-    if (is_recovering) emptyText.textContent = "The gateway is catching up from the aircraft; commands may be missing.";
+    emptyText.textContent = commands.length || incomplete_aircraft.length ? "" : noMatchText;
+    incompleteNotice.textContent = incomplete_aircraft.length
+      ? `The history of aircraft ${formatNumbers(incomplete_aircraft)} is incomplete; commands may be missing.`
+      : "";
     // A row that stays under the pointer after it has left the page must still get its outcome.
     for (const command of table.getShownItems()) {
       if (isFinal(command.state) || commands.includes(command)) continue;
@@ -110,14 +104,17 @@ export function createHistoryTable({ operator, store }) {
     return next;
   }
 
-  return { element: createElement("div", { class: "history" }, table.element, emptyText, cancelError), loadPage };
+  return {
+    element: createElement("div", { class: "history" }, table.element, emptyText, incompleteNotice, cancelError),
+    loadPage,
+  };
 }
 
 /** @param {import("./main.js").Session} session */
 export function createHistoryView(session) {
   return createSearchView(createHistoryTable(session), "command", [
     createFilterInput("ID starts with", "search", { type: "search" }),
-    createFilterSelect("Action", "action", ACTIONS),
+    createFilterSelect("Action", "action", listActionNames()),
     createFilterSelect("State", "state", STATES, "a cancelled command is refused or lost"),
     createFilterInput("Operator", "operator"),
   ]);

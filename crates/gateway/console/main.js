@@ -1,11 +1,14 @@
 // Signs the operator in, shows the view that the URL's fragment names, and keeps it up to date.
 
+import { storeDictionary } from "./actions.js";
 import { createAircraftView } from "./aircraft.js";
 import { createAlertBar } from "./alerts.js";
+import { fetchFleet } from "./api.js";
 import {
   getMessage,
   getStatus,
   getToken,
+  listUnreachableGateways,
   refreshGateway,
   sendRequest,
   storeToken,
@@ -13,22 +16,31 @@ import {
   watchEvents,
 } from "./connection.js";
 import { closeConfirmation } from "./dialog.js";
-import { createNotFoundPanel, findElement, ignoreMisdirectedClicks } from "./dom.js";
+import {
+  createElement,
+  createNotFoundPanel,
+  createPanel,
+  findElement,
+  ignoreMisdirectedClicks,
+  setTailNumbers,
+} from "./dom.js";
 import { createEventView } from "./events.js";
 import { createFleetView } from "./fleet.js";
 import { createHistoryView } from "./history.js";
 import { TOKEN_REJECTED_EVENT, notifyPolls, pollUntilAborted, showConnectionError } from "./polling.js";
 import { refreshRestarts } from "./processes.js";
 import { getRoute } from "./route.js";
+import { storeFields } from "./signals.js";
 import { createSubmissionStore } from "./submissions.js";
 import { createPastFlightView } from "./telemetry.js";
 
 /**
  * @typedef {{operator: import("./api.js").Operator, store: import("./submissions.js").SubmissionStore,
- *   fleet: import("./api.js").Aircraft[] | null, fleetRequestTimeMs: number}} Session
- *   The state that outlives a view. The time is on the clock of `performance.now()`.
+ *   fleet: import("./api.js").Aircraft[] | null, fleetRequestTimeMs: number, selection: Set<number>}} Session
+ *   The state that outlives a view. The time is on the clock of `performance.now()`. The selected aircraft are not in
+ *   the URL, so that no link can choose a command's targets.
  * @typedef {{element: Element, poll?: import("./polling.js").Poll, renderSession?: () => void,
- *   renderAges?: () => unknown}} View
+ *   renderAges?: () => unknown, close?: () => void}} View
  *   `renderSession` is called after the session's fleet or submissions have changed, and `renderAges` on a timer,
  *   since data also ages while no reply arrives.
  */
@@ -52,7 +64,13 @@ async function promptForToken(reason) {
 async function authenticateOperator() {
   for (;;) {
     try {
-      const [operator] = await Promise.all([sendRequest("GET", "operator"), refreshGateway()]);
+      const [operator, dictionary] = await Promise.all([
+        sendRequest("GET", "operator"),
+        sendRequest("GET", "dictionary"),
+        refreshGateway(),
+      ]);
+      storeDictionary(dictionary);
+      storeFields(dictionary);
       return operator;
     } catch (error) {
       if (getStatus(error) === 401) {
@@ -72,16 +90,36 @@ function createView() {
   const aircraftNumber = path.match(/^\/aircraft\/(\d{1,9})$/)?.[1];
   if (aircraftNumber && time) return createPastFlightView(Number(aircraftNumber), time);
   if (aircraftNumber) return createAircraftView(session, Number(aircraftNumber));
+  if (path === "/map") return loadMapView();
   if (path === "/commands") return createHistoryView(session);
   if (path === "/events") return createEventView();
   return path === "/" ? createFleetView(session) : { element: createNotFoundPanel(`There is no view ${path}.`) };
 }
 
+/** Returns a placeholder. Only this view loads the map's library and data. @returns {View} */
+function loadMapView() {
+  const placeholder = { element: createElement("div", { class: "muted" }, "Loading the map…") };
+  import("./map.js")
+    .then(({ createMapView }) => createMapView(session))
+    .then((mapView) =>
+      view === placeholder && !sessionController.signal.aborted ? replaceView(mapView) : mapView.close?.(),
+    )
+    .catch((error) =>
+      placeholder.element.replaceChildren(createPanel("Cannot load the map", `${getMessage(error)}. Reload the page.`)),
+    );
+  return placeholder;
+}
+
 function showView() {
-  if (sessionController.signal.aborted) return;
+  if (!sessionController.signal.aborted) replaceView(createView());
+}
+
+/** @param {View} newView */
+function replaceView(newView) {
   // A confirmation must not outlive the view of the aircraft that it names.
   closeConfirmation();
-  view = createView();
+  view.close?.();
+  view = newView;
   view.renderSession?.();
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#${getRoute().path}` ? "page" : null;
@@ -137,11 +175,21 @@ function handleEvent(type, data) {
 /** @param {{showFleet: (fleet: import("./api.js").Aircraft[]) => void}} alertBar */
 async function refreshFleet(alertBar) {
   const requestTimeMs = performance.now();
-  /** @type {import("./api.js").Aircraft[]} */
-  const fleet = (await sendRequest("GET", "aircraft")).aircraft;
+  const fleet = await fetchFleet();
+  setTailNumbers(fleet);
   alertBar.showFleet(fleet);
   [session.fleet, session.fleetRequestTimeMs] = [fleet, requestTimeMs];
   scheduleRender();
+}
+
+async function refreshGateways() {
+  await refreshGateway();
+  const messages = listUnreachableGateways().map(
+    ({ index, hosts }) =>
+      `Gateway ${index} on ${hosts.join(", ")} is unreachable: its aircraft, alerts, commands and events are not shown.`,
+  );
+  const banner = findElement("#unreachable-gateways", HTMLElement);
+  if (banner.textContent !== messages.join(" ")) banner.textContent = messages.join(" ");
 }
 
 /** Shows the views until the operator signs out or the token is rejected. The page is not loaded again for that: the
@@ -156,6 +204,7 @@ async function runSession(operator) {
     store: createSubmissionStore(operator, scheduleRender, signal),
     fleet: null,
     fleetRequestTimeMs: 0,
+    selection: new Set(),
   };
   operatorLabel.textContent = `${operator.name} · ${operator.rights} rights`;
   signOutButton.hidden = !getToken();
@@ -165,7 +214,7 @@ async function runSession(operator) {
     { periodMs: POLL_PERIOD_MS, eventType: "aircraft", sendRequests: () => refreshFleet(alertBar) },
     signal,
   );
-  for (const sendRequests of [refreshRestarts, refreshGateway, session.store.refreshOutcomes]) {
+  for (const sendRequests of [refreshRestarts, refreshGateways, session.store.refreshOutcomes]) {
     pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests }, signal);
   }
   await new Promise((resolve) => (signal.onabort = resolve));

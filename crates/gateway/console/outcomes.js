@@ -1,9 +1,9 @@
 // The list of the commands that this tab has sent, with their outcomes.
 
-import { HAZARD_LABELS, describeOutcome, describeRequest, isFinal } from "./actions.js";
+import { describeOutcome, describeRequest, isFinal, isHazard } from "./actions.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, updateChildren } from "./dom.js";
 import { confirmHazard } from "./hazards.js";
-import { generateId } from "./submissions.js";
+import { generateNonce, parseId } from "./ids.js";
 
 /** @typedef {import("./submissions.js").Submission} Submission */
 
@@ -26,7 +26,7 @@ function createOutcomeItem(submission) {
     createElement("code", {}, request.id),
     canRetry && createElement("button", { name: "retry", value: request.id }, "Retry"),
     canRetry &&
-      request.action in HAZARD_LABELS &&
+      isHazard(request.action) &&
       createElement("button", { name: "repeat", value: request.id }, "New command"),
     needsAttention(submission) && createElement("button", { name: "dismiss", value: request.id }, "Dismiss"),
     createElement("p", { class: "muted" }, isSuperseded ? `Superseded by a later command. ${note}` : note),
@@ -37,12 +37,17 @@ function createOutcomeItem(submission) {
  * @param {Submission} first @param {Submission} second */
 function compareSubmissions(first, second) {
   const getRank = (/** @type {Submission} */ { outcome }) => Number(outcome.state === "executed");
-  return second.request.issued_at_ms - first.request.issued_at_ms || getRank(first) - getRank(second);
+  return (
+    parseId(second.request.id).counter - parseId(first.request.id).counter ||
+    second.request.issued_at_ms - first.request.issued_at_ms ||
+    getRank(first) - getRank(second)
+  );
 }
 
 /** @param {Submission[]} submissions */
-function describeStateCounts(submissions) {
-  const labels = submissions.map(({ outcome }) => describeOutcome(outcome).label).sort();
+function describeStateCounts(submissions, removedExecutionCount = 0) {
+  const listedLabels = submissions.map(({ outcome }) => describeOutcome(outcome).label);
+  const labels = [...listedLabels, ...Array(removedExecutionCount).fill("executed")].sort();
   return [...new Set(labels)].map((label) => `${labels.filter((other) => other === label).length} ${label}`).join(", ");
 }
 
@@ -55,7 +60,7 @@ function createGroupSummaries(submissions) {
     return createElement(
       "p",
       { "data-key": issuedAtMs, class: `alert ${hasProblem ? "warning" : "none"}` },
-      `${describeRequest(group[0].request)}: ${describeStateCounts(group)}`,
+      `${describeRequest(group[0].request)}: ${describeStateCounts(group, group[0].removedExecutionCount)}`,
       hasProblem && createElement("button", { name: "dismiss-group", value: issuedAtMs }, "Dismiss all"),
     );
   });
@@ -86,15 +91,15 @@ export function createOutcomeList(store, isListed, hasGroups = false) {
     const submission = findSubmission(id);
     if (!submission) return;
     const { aircraft, request } = submission;
-    if (request.action in HAZARD_LABELS && !(await confirmHazard(store, aircraft, request.action, id))) return;
+    if (isHazard(request.action) && !(await confirmHazard(store, aircraft, request, id))) return;
     store.retrySubmission(submission);
   });
   addButtonListener(list, "repeat", async (earlierId) => {
     const submission = findSubmission(earlierId);
     if (!submission) return;
-    const [{ aircraft, request }, id] = [submission, generateId()];
-    if (await confirmHazard(store, aircraft, request.action, id))
-      store.submitCommands([{ aircraft, id }], request.action);
+    const [{ aircraft, request }, nonce] = [submission, generateNonce()];
+    if (await confirmHazard(store, aircraft, request, store.createId(aircraft, nonce)))
+      store.submitCommands([{ aircraft, nonce }], request.action, request.value);
   });
   addButtonListener(list, "dismiss", (id) => {
     const submission = findSubmission(id);

@@ -1,9 +1,13 @@
-// A plot of one measured quantity against its setpoint.
+// A plot of one signal, against its setpoint if it has one.
 
 import { formatQuantity, getDifference } from "./actions.js";
 import { createElement, formatTime } from "./dom.js";
 
-/** @typedef {import("./api.js").Point} Point */
+/**
+ * @typedef {import("./api.js").Point} Point
+ * @typedef {{source: import("./signals.js").Source, field: string, label: string, minSpan: number, period?: number,
+ *   variants?: string[], formatValue: (value: number) => string, setpoint?: {name: string, unit: string}}} Series
+ */
 
 export const PLOT_DURATION_MS = 60_000;
 
@@ -21,21 +25,21 @@ function unwrapAngles(values, start, period) {
 }
 
 /**
- * @param {import("./actions.js").Quantity} quantity @param {Point[]} allPoints oldest first
+ * @param {Series} series @param {Point[]} allPoints oldest first
  * @param {number} endMs the time at the right edge @param {number} readingMs the time of the reading, if it is earlier
  */
-export function createPlot(quantity, allPoints, endMs, readingMs = endMs) {
-  const { field, label, unit } = quantity;
-  const points = allPoints.filter(({ samples }) => samples[field] != null);
+export function createPlot(series, allPoints, endMs, readingMs = endMs) {
+  const { source, field, label, formatValue, setpoint: { name, unit } = { name: "", unit: "" } } = series;
+  const points = allPoints.filter((point) => point[source]?.[field] != null);
   const latest = points.filter(({ time_unix_ms }) => time_unix_ms <= readingMs).at(-1);
   const isCurrent = latest && readingMs - latest.time_unix_ms < MAX_READING_AGE_MS;
-  const reading = isCurrent ? formatQuantity(Math.round(Number(latest.samples[field])), unit) : "no data";
-  const setpoint = isCurrent ? latest.setpoints?.[field] : undefined;
+  const reading = isCurrent ? formatValue(Number(latest[source]?.[field])) : "no data";
+  const setpoint = isCurrent ? latest.setpoints?.[name] : undefined;
   const legend = `setpoint ${setpoint === undefined ? "unknown" : formatQuantity(setpoint, unit)}`;
   const heading = [
     createElement("h2", {}, label),
     createElement("strong", {}, reading),
-    createElement("span", {}, legend),
+    Boolean(name) && createElement("span", {}, legend),
   ];
   const svgAttributes = { viewBox: `0 0 ${RIGHT + 2} ${BOTTOM + 18}`, role: "img", "aria-label": `${label} over time` };
   return createElement(
@@ -46,7 +50,7 @@ export function createPlot(quantity, allPoints, endMs, readingMs = endMs) {
       "svg",
       svgAttributes,
       ...drawTimeAxis(endMs, readingMs),
-      ...(points.length ? drawPoints(quantity, points, endMs) : []),
+      ...(points.length ? drawPoints(series, points, endMs) : []),
     ),
   );
 }
@@ -69,16 +73,16 @@ function drawTimeAxis(endMs, readingMs) {
   ];
 }
 
-/** @param {import("./actions.js").Quantity} quantity @param {Point[]} points at least one @param {number} endMs */
-function drawPoints({ field, minSpan, period }, points, endMs) {
-  const start = Number(points[0].samples[field]);
+/** @param {Series} series @param {Point[]} points at least one @param {number} endMs */
+function drawPoints({ source, field, minSpan, period, variants, setpoint }, points, endMs) {
+  const start = Number(points[0][source]?.[field]);
   const measured = unwrapAngles(
-    points.map(({ samples }) => Number(samples[field])),
+    points.map((point) => Number(point[source]?.[field])),
     start,
     period,
   );
   const setpoints = points.map(
-    (point, index) => unwrapAngles([point.setpoints?.[field] ?? NaN], measured[index], period)[0],
+    (point, index) => unwrapAngles([point.setpoints?.[setpoint?.name ?? ""] ?? NaN], measured[index], period)[0],
   );
   const knownValues = [...measured, ...setpoints].filter(Number.isFinite);
   const [lowest, highest] = [Math.min(...knownValues), Math.max(...knownValues)];
@@ -101,9 +105,14 @@ function drawPoints({ field, minSpan, period }, points, endMs) {
   const step = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= span / 5) ?? 10);
   const axes = [];
   for (let value = Math.ceil(axisMin / step) * step; value <= axisMin + span; value += step) {
-    const text = String(period ? ((value % period) + period) % period : value);
+    const number = Number((period ? ((value % period) + period) % period : value).toFixed(9));
+    const text = variants?.length ? (variants[number] ?? "") : String(number);
     axes.push(createElement("path", { class: "grid", d: `M${LEFT} ${getY(value)}H${RIGHT}` }));
-    axes.push(createElement("text", { x: LEFT - 6, y: getY(value), dy: 4, "text-anchor": "end" }, text));
+    // A variant's name can be wider than the margin.
+    const alignment = variants?.length
+      ? { x: 0, dy: -3, "text-anchor": "start" }
+      : { x: LEFT - 6, dy: 4, "text-anchor": "end" };
+    axes.push(createElement("text", { ...alignment, y: getY(value) }, text));
   }
   return [...axes, createLine("setpoint", setpoints), createLine("measured", measured)];
 }

@@ -1,4 +1,4 @@
-// Repeats requests, and marks the page as stale while one of them fails (journal/console-updates.md).
+// Repeats requests, and marks the page as stale while one of them fails (journal/decisions/console-updates.md).
 
 import { getGatewayTimeMs, getMessage, getStatus, waitForDelay } from "./connection.js";
 import { findElement, formatTime } from "./dom.js";

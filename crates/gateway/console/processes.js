@@ -3,6 +3,7 @@
 import { searchEvents } from "./api.js";
 import { getGatewayTimeMs } from "./connection.js";
 import { createElement } from "./dom.js";
+import { isGatewayEvent } from "./events.js";
 
 /** @typedef {import("./api.js").Aircraft} Aircraft */
 
@@ -29,7 +30,7 @@ function getProcessLabel({ processes }, { name, lane }) {
 export async function refreshRestarts() {
   const { events } = await searchEvents({ kind: "restarted", since_ms: getGatewayTimeMs() - RESTART_NOTICE_MS });
   restartsByAircraft = new Map();
-  for (const event of events)
+  for (const event of events.filter((event) => !isGatewayEvent(event)))
     restartsByAircraft.set(event.aircraft, [...(restartsByAircraft.get(event.aircraft) ?? []), event]);
 }
 

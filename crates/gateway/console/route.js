@@ -21,7 +21,7 @@ export function bindFilterForm(form, handleChange) {
   for (const field of fields) field.value = getRoute().parameters.get(field.name) ?? "";
   form.addEventListener("submit", (event) => event.preventDefault());
   form.addEventListener("input", () => {
-    const entries = fields.map(({ name, value }) => [name, value.trim()]);
+    const entries = fields.map(({ name, value }) => [name, value]);
     storeParameters(new URLSearchParams(entries.filter(([, value]) => value)));
     handleChange();
   });

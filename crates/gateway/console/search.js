@@ -2,7 +2,7 @@
 
 import { getMessage, getStatus } from "./connection.js";
 import { addButtonListener, createElement, updateChildren } from "./dom.js";
-import { InputError, parseAircraftNumber, parseTimeInterval } from "./input.js";
+import { InputError, parseTimeInterval } from "./input.js";
 import { notifyPolls } from "./polling.js";
 import { bindFilterForm, getRoute, storeParameters } from "./route.js";
 
@@ -13,16 +13,19 @@ const PAGE_ROW_COUNT = 50;
 /** Converts the URL's parameters to the API's.
  * @param {URLSearchParams} parameters @param {Filter[]} filters those that both have in the same form */
 function parseFilters(parameters, filters) {
-  const getText = (/** @type {string} */ name) => parameters.getAll(name).at(-1)?.trim() ?? "";
+  const getRawText = (/** @type {string} */ name) => parameters.getAll(name).at(-1) ?? "";
+  const getText = (/** @type {string} */ name) => getRawText(name).trim();
   /** @type {Query} */
   const query = { limit: PAGE_ROW_COUNT };
-  for (const { name, validateValue } of filters.filter(({ name }) => getText(name))) {
+  // An ID can start with a space, so only the gateway can tell which spaces to ignore.
+  for (const { name, validateValue } of filters.filter(({ name }) => getRawText(name))) {
     validateValue?.(getText(name));
-    query[name] = getText(name);
+    query[name] = validateValue ? getText(name) : getRawText(name);
   }
-  if (!/^\d{0,18}$/.test(getText("before"))) throw new InputError(`"${getText("before")}" is not a page position`);
+  if (!/^(\d{0,18}|end)(,(\d{0,18}|end))*$/.test(getText("before")))
+    throw new InputError(`"${getText("before")}" is not a page position`);
   if (getText("before")) query.before = getText("before");
-  if (getText("aircraft")) query.aircraft = parseAircraftNumber(getText("aircraft"));
+  if (getText("aircraft")) query.aircraft = getText("aircraft");
   if (getText("since")) query.since_ms = parseTimeInterval(getText("since")).firstMs;
   if (getText("until")) query.until_ms = parseTimeInterval(getText("until")).lastMs;
   return query;
@@ -57,7 +60,7 @@ export function createFilterSelect(label, name, values, hint) {
 export function createSearchView(table, eventType, ownFilters) {
   const placeholder = "YYYY-MM-DD HH:MM";
   const filters = [
-    createFilterInput("Aircraft", "aircraft", { inputmode: "numeric" }),
+    createFilterInput("Aircraft", "aircraft"),
     ...ownFilters,
     createFilterInput("From (UTC)", "since", { placeholder }),
     createFilterInput("To (UTC)", "until", { placeholder }),

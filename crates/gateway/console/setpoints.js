@@ -1,8 +1,8 @@
 // The setpoint forms, for one aircraft or for several.
 
-import { QUANTITIES, formatQuantity, getDifference, isPermitted } from "./actions.js";
+import { formatQuantity, getDifference, isPermitted, listQuantities } from "./actions.js";
 import { requestConfirmation } from "./dialog.js";
-import { createElement, findElement } from "./dom.js";
+import { createElement, findElement, formatAircraft } from "./dom.js";
 import { InputError, parseSetpoint } from "./input.js";
 
 /**
@@ -59,7 +59,7 @@ export function createSetpointForms(operator, getValueRange, sendSetpoint) {
     return form;
   }
 
-  return { forms: QUANTITIES.map(createForm), message };
+  return { forms: listQuantities().map(createForm), message };
 }
 
 /** Returns the largest change from any setpoint that `value` may replace, or null if all are small.
@@ -87,7 +87,7 @@ export async function confirmLargeChange(store, aircraft, quantity, value) {
   if (!change) return true;
   const { label, unit } = quantity;
   return requestConfirmation({
-    title: `Set the ${label.toLowerCase()} of aircraft ${aircraft.number} to ${formatQuantity(value, unit)}?`,
+    title: `Set the ${label.toLowerCase()} of aircraft ${formatAircraft(aircraft.number)} to ${formatQuantity(value, unit)}?`,
     paragraphs: [createElement("p", {}, `This is ${change.text}.`)],
     confirmLabel: "Send",
   });
@@ -101,12 +101,12 @@ export function confirmGroupChange(store, selected, quantity, value) {
   const warning =
     largest &&
     `The change is large or unknown for ${changes.length} of ${selected.length} aircraft. ` +
-      `For aircraft ${largest.number} it is ${largest.text}.`;
+      `For aircraft ${formatAircraft(largest.number)} it is ${largest.text}.`;
   return requestConfirmation({
     title: `Set the ${label.toLowerCase()} of ${selected.length} aircraft to ${formatQuantity(value, unit)}?`,
     paragraphs: [
       createElement("p", { class: "alert warning" }, warning ?? ""),
-      createElement("p", {}, `Aircraft ${selected.map(({ number }) => number).join(", ")}.`),
+      createElement("p", {}, `Aircraft ${selected.map(({ number }) => formatAircraft(number)).join(", ")}.`),
     ],
     confirmLabel: "Send",
   });

@@ -2,37 +2,40 @@
 //
 // A request without a reply may have executed. So a command is written to the tab's storage before it is sent, and a
 // retry repeats its ID, which the gateway deduplicates (P2), and its `issued_at_ms`, by which the gateway expires it
-// and orders it among the aircraft's setpoints (journal/console-order.md).
+// and orders it among the aircraft's setpoints (journal/decisions/console-order.md).
 
-import { FUEL_CUT, HAZARD_ACTUATORS, HAZARD_LABELS, INVERSE_ACTIONS, MAX_TTL_MS, isFinal } from "./actions.js";
-import { getCommandPath, isProcessDown } from "./api.js";
-import { RETRY_DELAY_MS, getGatewayTimeMs, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
+import { MAX_TTL_MS, hasSameTarget, isFinal, isHazard, isInverse, isProtective } from "./actions.js";
+import { getCommandPath } from "./api.js";
+import {
+  RETRY_DELAY_MS,
+  UnprovenIdError,
+  getGatewayTimeMs,
+  getMessage,
+  getStatus,
+  sendRequest,
+  waitForDelay,
+} from "./connection.js";
+import { deriveSuccessorId, formatId, generateNonce, hasCurrentPrefix, parseId } from "./ids.js";
+import { createLimiter } from "./limiter.js";
 import { openStoredValue } from "./storage.js";
 
 /**
  * @typedef {import("./api.js").Command} Command
- * @typedef {{issuedAtMs: number, followsCancellation: boolean}} Retry
- *   The operator's latest confirmation of an open non-repeatable command.
+ * @typedef {{issuedAtMs: number, followsCancellation: boolean}} Confirmation
+ *   The operator's latest confirmation of a non-repeatable command in this page. It can be used for a successor: a new
+ *   command in place of one that never executes.
  * @typedef {{aircraft: number, request: import("./api.js").CommandRequest, attemptCount: number,
- *   isSuperseded: boolean, outcome: import("./api.js").Outcome, retry?: Retry, isCancelled?: boolean,
- *   isDismissed?: boolean, isRetried?: boolean, isAbsent?: boolean}} Submission
+ *   isSuperseded: boolean, outcome: import("./api.js").Outcome, confirmation?: Confirmation, successorId?: string,
+ *   isCancelled?: boolean, isDismissed?: boolean, isRetried?: boolean, isAbsent?: boolean,
+ *   removedExecutionCount?: number}} Submission
  *   The state is the gateway's, or `sending`, `unknown` after a timeout, or `rejected` if the request was not stored.
+ *   `removedExecutionCount` counts the commands of its group that have executed and left the list.
  * @typedef {ReturnType<typeof createSubmissionStore>} SubmissionStore
  */
 
-/** A browser opens six connections to a host, and a request that waits for one is already using up its timeout. */
-const MAX_PARALLEL_REQUESTS = 3;
 const TTL_MS = 10_000;
 /** An unsent setpoint with less than this left gets this much more, while the gateway accepts those ahead of it. */
 const TTL_EXTENSION_MS = TTL_MS / 2;
-/** A fuel cut leaves the tab after this long, even if an earlier command has no reply. The gateway then refuses that one. */
-const FUEL_CUT_QUEUE_TIMEOUT_MS = 1500;
-/** A command that is held in the tab leaves it this long before its expiry. */
-const EXPIRY_MARGIN_MS = 3000;
-/** A retry waits this many times `RETRY_DELAY_MS` for its outcome, even if a fuel cut follows it. */
-const MIN_RETRY_WAIT_COUNT = 2;
-/** After an outage of the link, an actuator can be heard a second later than the controllers. */
-const MIN_DOWN_POLL_COUNT = 5;
 
 /** The estimate of the gateway's clock goes back by less than this, unless that clock was stepped. */
 const MAX_CLOCK_CORRECTION_MS = 5000;
@@ -64,52 +67,15 @@ function needsLookup({ outcome: { state }, isAbsent }) {
 }
 
 /** @param {number} aircraft @param {string} id @param {string} action @param {number} issued_at_ms
- * @param {number} [value] @returns {Submission} */
+ * @param {import("./api.js").CommandValue} [value] @returns {Submission} */
 function createSubmission(aircraft, id, action, issued_at_ms, value) {
   const request = { id, action, value, issued_at_ms, ttl_ms: TTL_MS };
   return { aircraft, request, attemptCount: 0, isSuperseded: false, outcome: { state: "sending", reason: null } };
 }
 
-/** `crypto.randomUUID` is missing from pages that are served over plain HTTP beyond loopback. */
-export function generateId() {
-  const bytes = [...crypto.getRandomValues(new Uint8Array(8))];
-  return `console-${bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
-}
-
 /** @param {Submission} submission */
-function getLastIssueTimeMs({ request, retry }) {
-  return retry?.issuedAtMs ?? request.issued_at_ms;
-}
-
-/** Every copy of a tab derives the same ID, so their retries make one command between them. @param {string} id */
-function getSuccessorId(id) {
-  const [prefix, digits, count = 1] = id.split("-");
-  return `${prefix}-${digits}-${Number(count) + 1}`;
-}
-
-/** @param {Promise<unknown>} earlierDeliveries @param {number} issuedAtMs of the fuel cut */
-async function waitForFuelCutTurn(earlierDeliveries, issuedAtMs) {
-  const getRemainingMs = () => issuedAtMs + FUEL_CUT_QUEUE_TIMEOUT_MS - getGatewayTimeMs();
-  while (getRemainingMs() > 0) {
-    if (await Promise.race([earlierDeliveries.then(() => true), waitForDelay(getRemainingMs())])) return;
-  }
-}
-
-/** Returns a function that runs at most `MAX_PARALLEL_REQUESTS` tasks at once. A priority is read when a slot becomes
- * free, and of the tasks with the highest, the newest goes first. */
-function createLimiter() {
-  /** @type {{getPriority: () => number, start: (value: void) => void}[]} */
-  const waiters = [];
-  let taskCount = 0;
-  /** @template T @param {() => number} getPriority @param {() => Promise<T>} runTask */
-  return async (getPriority, runTask) => {
-    if (++taskCount > MAX_PARALLEL_REQUESTS) await new Promise((start) => waiters.push({ getPriority, start }));
-    return runTask().finally(() => {
-      taskCount -= 1;
-      const priorities = waiters.map((waiter) => waiter.getPriority());
-      waiters.splice(priorities.lastIndexOf(Math.max(...priorities)), 1)[0]?.start();
-    });
-  };
+function getCounter({ request }) {
+  return parseId(request.id).counter;
 }
 
 /** After `signal` aborts, the store sends and stores nothing, so that the next operator's token carries none of its commands.
@@ -118,10 +84,11 @@ export function createSubmissionStore(operator, handleChange, signal) {
   const storage = openStoredValue(operator, "submissions", /** @type {Submission[]} */ ([]));
   /** Newest first. */
   let submissions = storage.loadValue();
-  let lastIssueTimeMs = Math.max(0, ...submissions.map(getLastIssueTimeMs));
-  /** By aircraft: the end of its queue, and the latest issue time in it.
-   * @type {Map<number, {delivery: Promise<unknown>, issuedAtMs: number}>} */
-  const lastDeliveries = new Map();
+  let lastIssueTimeMs = Math.max(0, ...submissions.map(({ request }) => request.issued_at_ms));
+  let lastCounter = Math.max(0, ...submissions.map(getCounter));
+  const pageTab = generateNonce();
+  /** The attempt that is in flight, or that got a definite reply. @type {WeakMap<Submission, Promise<boolean>>} */
+  const attempts = new WeakMap();
   const limitTask = createLimiter();
   /** The aircraft with an open non-repeatable command. @type {Set<number>} */
   let urgentAircraft = new Set();
@@ -145,13 +112,13 @@ export function createSubmissionStore(operator, handleChange, signal) {
     if (!persisted) unsentStorage.storeValue(submissions.filter(isUnsent).map(({ request }) => request.id));
   }
 
-  /** A fuel cut takes no slot, since unanswered requests can hold all of them. Any command that it waits behind must not
-   * wait for a setpoint to the whole fleet.
+  /** A protective command takes no slot, since unanswered requests can hold all of them. No other non-repeatable one
+   * waits for a setpoint to the whole fleet.
    * @template T @param {Submission} submission @param {boolean} isDelivery @param {() => Promise<T>} runTask */
   function runLimited({ aircraft, request }, isDelivery, runTask) {
     const getPriority = () => 2 * Number(urgentAircraft.has(aircraft)) + Number(isDelivery);
     const runUnlessAborted = () => (signal.aborted ? /** @type {Promise<T>} */ (new Promise(() => {})) : runTask());
-    return isDelivery && request.action === FUEL_CUT ? runUnlessAborted() : limitTask(getPriority, runUnlessAborted);
+    return isDelivery && isProtective(request.action) ? runUnlessAborted() : limitTask(getPriority, runUnlessAborted);
   }
 
   /** A full storage must stop no command, so the oldest final outcomes are then kept only in memory. */
@@ -176,9 +143,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     submissions = newSubmissions.filter(
       ({ isDismissed, request, outcome }) => !isDismissed || !(isFinal(outcome.state) || hasRequestExpired(request)),
     );
-    const urgent = submissions.filter(
-      ({ request, outcome }) => request.action in HAZARD_LABELS && !isFinal(outcome.state),
-    );
+    const urgent = submissions.filter(({ request, outcome }) => isHazard(request.action) && !isFinal(outcome.state));
     urgentAircraft = new Set(urgent.map(({ aircraft }) => aircraft));
     isStorageStale = true;
     if (isImmediate) writeStorage();
@@ -191,7 +156,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
     if (submission.outcome.state === "rejected" ? !outcome.stages : isFinal(submission.outcome.state)) return;
     submission.outcome = outcome;
     // A setpoint to the whole fleet changes a thousand times. After a reload the gateway gives each state but `rejected`.
-    storeSubmissions(submissions, submission.request.action in HAZARD_LABELS || outcome.state === "rejected");
+    storeSubmissions(submissions, isHazard(submission.request.action) || outcome.state === "rejected");
+    replaceRefusedCommand(submission);
   }
 
   /** On a long link, a setpoint to the whole fleet takes longer than `TTL_MS` to send. `ttl_ms` is part of the body's
@@ -212,11 +178,10 @@ export function createSubmissionStore(operator, handleChange, signal) {
 
   /** Returns whether a gateway gave a definite reply. @param {Submission} submission */
   async function sendAttempt(submission) {
-    // Only the first attempt can vouch that no gateway and no aircraft has seen the ID.
     const createBody = () => {
       submission.attemptCount += 1;
       unsentIds.delete(submission.request.id);
-      return { ...submission.request, is_new_id: submission.attemptCount === 1 };
+      return submission.request;
     };
     try {
       setOutcome(submission, await sendRequest("POST", `aircraft/${submission.aircraft}/commands`, createBody));
@@ -227,173 +192,145 @@ export function createSubmissionStore(operator, handleChange, signal) {
       const isRejected = getStatus(error) >= 400 && getStatus(error) < 500 && submission.attemptCount === 1;
       const state = isRejected && !submission.isRetried ? "rejected" : "unknown";
       setOutcome(submission, { state, reason: getMessage(error) });
-      return isRejected;
+      // No proof may ever come, and a protective command is better repeated than dropped.
+      const isReplaced =
+        error instanceof UnprovenIdError && isProtective(submission.request.action) && sendSuccessor(submission);
+      return isRejected || isReplaced;
     }
   }
 
-  /** Returns the aircraft's commands that were issued after `timeMs`, oldest first.
-   * @param {number} aircraft @param {number} timeMs */
-  function listLaterSubmissions(aircraft, timeMs) {
-    const later = submissions.filter((other) => other.aircraft === aircraft && other.request.issued_at_ms > timeMs);
-    return later.sort((first, second) => first.request.issued_at_ms - second.request.issued_at_ms);
+  /** Returns the commands for the aircraft of `submission`, in the operator's order. @param {Submission} submission */
+  function splitByOrder(submission) {
+    const ordered = submissions.filter(({ aircraft }) => aircraft === submission.aircraft).reverse();
+    const index = Math.max(0, ordered.indexOf(submission));
+    return { earlier: ordered.slice(0, index), later: ordered.slice(index + 1) };
   }
 
   /** A setpoint is given up only for a correction that directly follows it, since a command between the two may rely on it.
    * @param {Submission} submission */
-  function needsRetry(submission) {
-    const { aircraft, request, outcome } = submission;
-    const [next] = listLaterSubmissions(aircraft, request.issued_at_ms);
-    const isCorrected = !(request.action in HAZARD_LABELS) && next?.request.action === request.action;
-    return !hasRequestExpired(request) && !isCorrected && !isFinal(outcome.state) && submissions.includes(submission);
+  function needsDelivery(submission) {
+    const { request, outcome } = submission;
+    if (hasRequestExpired(request) || isFinal(outcome.state) || !submissions.includes(submission)) return false;
+    return isHazard(request.action) || splitByOrder(submission).later.at(0)?.request.action !== request.action;
+  }
+
+  /** Returns whether a gateway gave a definite reply, and sends nothing if one has or still can. @param {Submission} submission */
+  function startAttempt(submission) {
+    const attempt = attempts.get(submission) ?? (signal.aborted ? Promise.resolve(false) : sendAttempt(submission));
+    attempts.set(submission, attempt);
+    attempt.then((isDefinite) => isDefinite || attempts.delete(submission));
+    return attempt;
+  }
+
+  /** The gateway refuses a command that a later one has overtaken. So the aircraft's earlier commands go first, and get one
+   * retry delay for their replies. @param {Submission} submission */
+  async function attemptInOrder(submission) {
+    const timeout = waitForDelay(RETRY_DELAY_MS);
+    for (const earlier of splitByOrder(submission).earlier.filter(needsDelivery)) {
+      await Promise.race([startAttempt(earlier), timeout]);
+    }
+    return startAttempt(submission);
   }
 
   /** @param {Submission} submission */
-  async function deliverSubmission(submission, canRepeat = () => needsRetry(submission)) {
-    while (!(await runLimited(submission, true, () => sendAttempt(submission)))) {
-      await waitForDelay(RETRY_DELAY_MS);
-      if (!canRepeat()) break;
-    }
-  }
-
-  /** An expired command can overtake none, so its last attempt is not awaited. @param {Submission} submission */
-  async function deliverUntilExpiry(submission) {
-    const delivery = deliverSubmission(submission).then(() => true);
-    while (!(await Promise.race([delivery, waitForDelay(RETRY_DELAY_MS)]))) {
-      if (hasRequestExpired(submission.request)) return;
-    }
-  }
-
-  /** Parallel requests can overtake each other, so each aircraft has one in flight, besides an overdue fuel cut.
-   * @param {Submission} submission @param {(submission: Submission) => Promise<void>} deliver */
-  function sendSubmission(submission, deliver = deliverUntilExpiry) {
+  async function sendSubmission(submission) {
+    attempts.delete(submission);
     setOutcome(submission, { state: "sending", reason: null });
-    const [{ aircraft, request }, issuedAtMs] = [submission, getLastIssueTimeMs(submission)];
-    const previous = lastDeliveries.get(aircraft) ?? { delivery: Promise.resolve(), issuedAtMs: 0 };
-    // After a step of its clock, the gateway would take the earlier command for the later one.
-    const mayOvertake = request.action === FUEL_CUT && previous.issuedAtMs < issuedAtMs;
-    const start = mayOvertake ? waitForFuelCutTurn(previous.delivery, issuedAtMs) : previous.delivery;
-    const delivery = Promise.all([previous.delivery, start.then(() => deliver(submission))]);
-    lastDeliveries.set(aircraft, { delivery, issuedAtMs: Math.max(previous.issuedAtMs, issuedAtMs) });
-    delivery.then(() => lastDeliveries.get(aircraft)?.delivery === delivery && lastDeliveries.delete(aircraft));
+    for (let needsAttempt = true; needsAttempt;) {
+      const isDelivered = await runLimited(submission, true, () => attemptInOrder(submission));
+      await waitForDelay(RETRY_DELAY_MS);
+      // A reply to a retry need not be final, and the polls may be failing.
+      const awaitsOutcome =
+        Boolean(submission.isRetried && getConfirmation(submission)) && !isFinal(submission.outcome.state);
+      if (awaitsOutcome) attempts.delete(submission);
+      needsAttempt = awaitsOutcome || (!isDelivered && needsDelivery(submission));
+    }
   }
 
-  /** A confirmation is valid for one time to live. @param {Submission} submission @param {Retry} retry */
-  function isRetryValid(submission, retry) {
-    return submission.retry === retry && !hasExpired(retry.issuedAtMs) && submissions.includes(submission);
-  }
-
-  /** Returns a new command in place of a retried one that provably never executes, unless the retry has been cancelled.
-   * @param {Submission} submission @param {Retry} retry */
-  function createSuccessor(submission, retry) {
-    const { aircraft, request, outcome, isSuperseded } = submission;
-    const id = getSuccessorId(request.id);
-    if (!["refused", "lost"].includes(outcome.state) || !isRetryValid(submission, retry)) return null;
-    if (outcome.cancel_requested && outcome.cancelled_by !== null && !retry.followsCancellation) return null;
-    // The attempt count of 1 keeps it from vouching that its ID is new.
-    const successor = {
-      ...createSubmission(aircraft, id, request.action, retry.issuedAtMs),
-      attemptCount: 1,
-      isSuperseded,
-    };
-    [submission.isSuperseded, submission.retry] = [true, undefined];
-    storeSubmissions([successor, ...submissions]);
-    return successor;
-  }
-
-  /** Returns whether a retry must give up its successor for a later command: at once for a fuel cut, and for any other
-   * before that expires. A retried fuel cut gives way only to a fuel cut. While its actuator is down, a retry gives way to
-   * any command, for which the gateway would give up the successor too.
-   * @param {Submission} submission @param {Retry} retry @param {boolean} isActuatorDown */
-  function mustYield({ aircraft, request }, retry, isActuatorDown) {
-    const later = submissions.filter(
-      (other) => other.aircraft === aircraft && getLastIssueTimeMs(other) > retry.issuedAtMs,
+  /** A reloaded page continues the tab of a command that can still arrive. Otherwise it has its own, since it may be a
+   * duplicate, whose counter would fall behind the original's. @param {number} aircraft @param {string} nonce */
+  function createId(aircraft, nonce) {
+    const open = submissions.find(
+      (other) => other.aircraft === aircraft && !isFinal(other.outcome.state) && !hasRequestExpired(other.request),
     );
-    const isExpiring = (/** @type {Submission} */ other) => hasExpired(getLastIssueTimeMs(other) - EXPIRY_MARGIN_MS);
-    return later.some(
-      (other) =>
-        isActuatorDown || other.request.action === FUEL_CUT || (request.action !== FUEL_CUT && isExpiring(other)),
-    );
+    return formatId(aircraft, parseId(open?.request.id ?? "").tab || pageTab, lastCounter + 1, nonce);
   }
 
-  /** Repeats the ID of a non-repeatable command, and holds the aircraft's queue for its successor. If the command already
-   * has one, the latest is repeated instead. @param {Submission} submission */
+  /** A confirmation is valid for one time to live. @param {Submission} submission */
+  function getConfirmation({ confirmation, isSuperseded }) {
+    return confirmation && !isSuperseded && !hasExpired(confirmation.issuedAtMs) ? confirmation : null;
+  }
+
+  /** Sends a successor of a retried command, and of a protective one that may have been refused for its ID alone.
+   * @param {Submission} submission */
+  function replaceRefusedCommand(submission) {
+    const { request, outcome, confirmation, isRetried } = submission;
+    if (!confirmation || !["refused", "lost"].includes(outcome.state)) return;
+    if (outcome.cancel_requested && outcome.cancelled_by !== null && !confirmation.followsCancellation) return;
+    const isIdOutdated =
+      !hasCurrentPrefix(submission.aircraft, request.id) || splitByOrder(submission).later.length > 0;
+    // Only a protective successor has a new prefix and counter.
+    if (isProtective(request.action) ? isRetried || isIdOutdated : isRetried && !isIdOutdated)
+      sendSuccessor(submission);
+  }
+
+  /** Returns false if there is no valid confirmation. @param {Submission} submission */
+  function sendSuccessor(submission) {
+    const [{ aircraft, request }, confirmation] = [submission, getConfirmation(submission)];
+    if (!confirmation) return false;
+    const id = isProtective(request.action) ? createId(aircraft, generateNonce()) : deriveSuccessorId(request.id);
+    const successor = createSubmission(aircraft, id, request.action, confirmation.issuedAtMs, request.value);
+    successor.confirmation = { ...confirmation, followsCancellation: false };
+    [submission.isSuperseded, submission.successorId] = [true, id];
+    addSubmissions([successor], submissions);
+    return true;
+  }
+
+  /** Repeats the ID of a non-repeatable command, or that of its latest successor. @param {Submission} submission */
   function retryHazard(submission) {
-    const earlierSuccessor = submissions.find(({ request }) => request.id === getSuccessorId(submission.request.id));
-    if (earlierSuccessor) return void retryHazard(earlierSuccessor);
+    const successor = submissions.find(({ request }) => request.id === submission.successorId);
+    if (successor) return void retryHazard(successor);
     // The first attempt may be rejected before or after this confirmation, whose own attempt can still execute.
     submission.isRetried = true;
     if (submission.outcome.state === "rejected") submission.outcome = { state: "sending", reason: null };
     lastIssueTimeMs = getIssueTimeMs(lastIssueTimeMs);
     const followsCancellation = Boolean(submission.isCancelled || submission.outcome.cancel_requested);
-    const retry = (submission.retry = { issuedAtMs: lastIssueTimeMs, followsCancellation });
-    const isAccepted = Boolean(submission.outcome.stages);
-    sendSubmission(submission, () => deliverRetry(submission, retry, isAccepted));
+    submission.confirmation = { issuedAtMs: lastIssueTimeMs, followsCancellation };
+    if (isFinal(submission.outcome.state)) replaceRefusedCommand(submission);
+    else sendSubmission(submission);
   }
 
-  /** @param {Submission} submission @param {Retry} retry @param {boolean} isAccepted */
-  async function deliverRetry(submission, retry, isAccepted) {
-    const isAwaited = () => isRetryValid(submission, retry) && !isFinal(submission.outcome.state);
-    let isDelivered = false;
-    // A reply need not be final, and the polls may be failing.
-    const repeatAttempts = async () => {
-      do {
-        await deliverSubmission(submission, () => needsRetry(submission) || isAwaited());
-        isDelivered = true;
-        await waitForDelay(RETRY_DELAY_MS);
-      } while (isAwaited());
-    };
-    repeatAttempts();
-    let downPollCount = 0;
-    const pollActuator = async () => {
-      while (isAwaited()) {
-        const isDown = await isProcessDown(submission.aircraft, HAZARD_ACTUATORS[submission.request.action]);
-        downPollCount = isDown ? downPollCount + 1 : 0;
-        await waitForDelay(RETRY_DELAY_MS);
-      }
-    };
-    pollActuator();
-    // An expired or accepted command can't be overtaken.
-    const isOrdered = () => isDelivered || isAccepted || hasRequestExpired(submission.request);
-    for (let waitCount = 0; !isOrdered() || isAwaited(); waitCount += 1) {
-      const isActuatorDown = downPollCount >= MIN_DOWN_POLL_COUNT;
-      if (waitCount >= MIN_RETRY_WAIT_COUNT && isOrdered() && mustYield(submission, retry, isActuatorDown)) break;
-      await waitForDelay(RETRY_DELAY_MS);
-    }
-    const successor = createSuccessor(submission, retry);
-    if (submission.retry === retry) submission.retry = undefined;
-    if (!successor) return;
-    const nextRetry = (successor.retry = { ...retry });
-    await deliverUntilExpiry(successor);
-    if (successor.retry !== nextRetry) return;
-    // If a duplicate of the tab has sent this ID before the confirmation, that is a retry of the successor.
-    const { stages = [], cancel_requested } = successor.outcome;
-    const earlierStages = stages.filter(({ time_unix_us }) => time_unix_us < retry.issuedAtMs * 1000);
-    nextRetry.followsCancellation = Boolean(cancel_requested) && earlierStages.length === stages.length;
-    if (!earlierStages.length) return void (successor.retry = undefined);
-    // Its own successor gets the confirmation's time, and must be listed as the later one.
-    successor.request.issued_at_ms -= 1;
-    await deliverRetry(successor, nextRetry, true);
+  /** @param {Submission[]} added @param {Submission[]} retained */
+  function addSubmissions(added, retained) {
+    lastCounter += 1;
+    storeSubmissions([...added, ...retained]);
+    for (const submission of added) sendSubmission(submission);
   }
 
   /** Sends one new command to each of `targets`. It removes earlier executions from the list, and no other outcome.
-   * @param {{aircraft: number, id: string}[]} targets @param {string} action @param {number} [value] */
+   * @param {{aircraft: number, nonce: string}[]} targets @param {string} action @param {import("./api.js").CommandValue} [value] */
   function submitCommands(targets, action, value) {
     const issuedAtMs = (lastIssueTimeMs = getIssueTimeMs(lastIssueTimeMs));
     const numbers = new Set(targets.map(({ aircraft }) => aircraft));
-    const retained = submissions.filter(
-      ({ aircraft, request, outcome }) =>
-        outcome.state !== "executed" || (request.action in HAZARD_LABELS && !numbers.has(aircraft)),
-    );
-    for (const submission of retained) {
-      const isSuperseded = [action, INVERSE_ACTIONS[action]].includes(submission.request.action);
-      if (!numbers.has(submission.aircraft) || !isSuperseded) continue;
-      submission.isSuperseded = true;
-      // The new command takes the place of a successor.
-      if (submission.request.action === action) submission.retry = undefined;
+    const isRemoved = (/** @type {Submission} */ { aircraft, request, outcome }) =>
+      outcome.state === "executed" && (!isHazard(request.action) || numbers.has(aircraft));
+    /** By the issue time, which identifies a group. @type {Record<number, number>} */
+    const removedCounts = {};
+    for (const { request } of submissions.filter(isRemoved)) {
+      removedCounts[request.issued_at_ms] = (removedCounts[request.issued_at_ms] ?? 0) + 1;
     }
-    const added = targets.map(({ aircraft, id }) => createSubmission(aircraft, id, action, issuedAtMs, value));
-    storeSubmissions([...added, ...retained]);
-    for (const submission of added) sendSubmission(submission);
+    const retained = submissions.filter((submission) => !isRemoved(submission));
+    for (const submission of retained) {
+      const { aircraft, request, removedExecutionCount = 0 } = submission;
+      submission.isSuperseded ||=
+        numbers.has(aircraft) && (hasSameTarget(request, { action, value }) || isInverse(request, { action, value }));
+      submission.removedExecutionCount = removedExecutionCount + (removedCounts[request.issued_at_ms] ?? 0);
+    }
+    const added = targets.map(({ aircraft, nonce }) => ({
+      ...createSubmission(aircraft, createId(aircraft, nonce), action, issuedAtMs, value),
+      confirmation: isHazard(action) ? { issuedAtMs, followsCancellation: false } : undefined,
+    }));
+    addSubmissions(added, retained);
   }
 
   /** @param {Submission} submission */
@@ -410,12 +347,12 @@ export function createSubmissionStore(operator, handleChange, signal) {
     }
   }
 
-  /** Puts the commands of the page's previous load back into their queues, in the operator's order. The tab may be a
-   * duplicate, which never learns of the other's later commands. So it vouches for no ID, and sends no successor. */
+  /** Repeats the commands of the page's previous load, in the operator's order. The tab may be a duplicate, which never
+   * learns of the other's later commands, so it sends no successor. */
   function resumeSubmissions() {
-    for (const submission of submissions) submission.retry = undefined;
+    for (const submission of submissions) submission.confirmation = undefined;
     const open = submissions.filter(({ outcome }) => !isFinal(outcome.state));
-    for (const submission of open.sort((first, second) => first.request.issued_at_ms - second.request.issued_at_ms)) {
+    for (const submission of open.reverse()) {
       submission.outcome.state = "unknown";
       submission.attemptCount ||= 1;
       if (!hasRequestExpired(submission.request)) sendSubmission(submission);
@@ -429,10 +366,11 @@ export function createSubmissionStore(operator, handleChange, signal) {
   return {
     listSubmissions: () => submissions.filter(({ isDismissed }) => !isDismissed),
     countUnstored: () => unstoredCount,
+    createId,
     submitCommands,
     /** @param {Submission} submission */
     retrySubmission: (submission) =>
-      submission.request.action in HAZARD_LABELS ? retryHazard(submission) : sendSubmission(submission),
+      isHazard(submission.request.action) ? retryHazard(submission) : sendSubmission(submission),
     async refreshOutcomes() {
       writeStorage();
       const open = submissions.filter(needsLookup);
@@ -449,7 +387,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     handleCancellation(id) {
       const submission = submissions.find(({ request }) => request.id === id);
       if (!submission) return;
-      [submission.isCancelled, submission.retry] = [true, undefined];
+      [submission.isCancelled, submission.confirmation] = [true, undefined];
       storeSubmissions();
     },
     /** @param {Command} command */
@@ -459,7 +397,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     },
     /** @param {Submission[]} dismissed */
     dismissSubmissions(dismissed) {
-      for (const submission of dismissed) [submission.isDismissed, submission.retry] = [true, undefined];
+      for (const submission of dismissed) [submission.isDismissed, submission.confirmation] = [true, undefined];
       maxStoredCount = Infinity;
       storeSubmissions();
     },

@@ -1,10 +1,10 @@
 // The plots of an aircraft: the last minute, or the minute around a past time with its events.
 
-import { QUANTITIES } from "./actions.js";
-import { fetchTelemetry } from "./api.js";
+import { fetchTelemetry, searchEvents } from "./api.js";
 import { getMessage, getStatus } from "./connection.js";
 import {
   createAircraftLink,
+  createBadge,
   createElement,
   createNotFoundPanel,
   createPanel,
@@ -15,6 +15,7 @@ import {
 import { createEventTable } from "./events.js";
 import { parseTimeInterval } from "./input.js";
 import { MAX_POINT_GAP_MS, PLOT_DURATION_MS, createPlot } from "./plot.js";
+import { listStoredSeries } from "./signal-plots.js";
 
 /** The stored points of the last minute, followed by the more frequent ones that the page has seen.
  * @param {number} number */
@@ -30,13 +31,30 @@ export function createLiveTelemetry(number) {
       points = (await fetchTelemetry(number, { duration_ms: PLOT_DURATION_MS }).catch(() => ({ points }))).points;
     },
     /** Returns the points, oldest first. @param {import("./api.js").AircraftDetail} aircraft @param {number} nowMs */
-    addPoint({ samples, setpoints, sample_age_ms }, nowMs) {
-      if (sample_age_ms !== null) points.push({ time_unix_ms: nowMs - sample_age_ms, samples, setpoints });
+    addPoint({ samples, setpoints, output, telemetry, navigation: { position }, sample_age_ms }, nowMs) {
+      if (sample_age_ms !== null)
+        points.push({ time_unix_ms: nowMs - sample_age_ms, samples, setpoints, output, telemetry, position });
       points = points.filter(({ time_unix_ms }) => nowMs - time_unix_ms <= PLOT_DURATION_MS);
       lastUpdateMs = nowMs;
       return points;
     },
   };
+}
+
+/** Returns the aircraft's mode in the second from `timeMs`, by its stored events.
+ * @param {number} aircraft @param {number} timeMs @param {boolean} hasTelemetry */
+async function fetchPastMode(aircraft, timeMs, hasTelemetry) {
+  /** @param {string} kind @param {number} until_ms */
+  const fetchLatestTimeUs = async (kind, until_ms) =>
+    (await searchEvents({ aircraft, kind, until_ms, limit: 1 })).events.at(0)?.time_unix_us ?? 0;
+  for (const [mode, startKind, endKind] of [
+    ["safe_state", "safe_state_entered", "safe_state_left"],
+    ["unreachable", "unreachable", "reachable"],
+  ]) {
+    const startUs = await fetchLatestTimeUs(startKind, timeMs + 999);
+    if (startUs && startUs > (await fetchLatestTimeUs(endKind, timeMs))) return mode;
+  }
+  return hasTelemetry ? "flying" : "unknown";
 }
 
 /** It has no controls, since its readings are not current.
@@ -50,10 +68,11 @@ export function createPastFlightView(number, timeText) {
   }
   const [since_ms, until_ms] = [Math.max(0, timeMs - PLOT_DURATION_MS / 2), timeMs + PLOT_DURATION_MS / 2];
   const notice = createElement("p", { class: "alert warning" });
+  const mode = createElement("span");
   const summary = createElement(
     "section",
     { class: "panel summary" },
-    createElement("h1", {}, createAircraftLink(number), `at ${formatTime(timeMs)} UTC`),
+    createElement("h1", {}, createAircraftLink(number), `at ${formatTime(timeMs)} UTC`, mode),
     createElement("a", { href: getFlightUrl(number, since_ms) }, "Earlier"),
     createElement("a", { href: getFlightUrl(number, until_ms) }, "Later"),
   );
@@ -74,8 +93,10 @@ export function createPastFlightView(number, timeText) {
       notice.textContent = points.length ? "" : `No telemetry for this minute. It is kept for ${retention_s / 3600} h.`;
       updateChildren(
         plots,
-        QUANTITIES.map((quantity) => createPlot(quantity, points, until_ms, timeMs)),
+        listStoredSeries().map((series) => createPlot(series, points, until_ms, timeMs)),
       );
+      const hasTelemetry = points.some(({ time_unix_ms }) => Math.abs(time_unix_ms - timeMs) < MAX_POINT_GAP_MS);
+      updateChildren(mode, [createBadge(await fetchPastMode(number, timeMs, hasTelemetry))]);
     } catch (error) {
       if (getStatus(error) !== 404) throw error;
       updateChildren(element, [createNotFoundPanel(`This gateway has no aircraft ${number}.`)]);

@@ -1,19 +1,20 @@
-//! Prometheus metrics. Labels hold aircraft numbers, hosts and fixed names, never a client's text.
+//! Prometheus metrics. Labels hold aircraft numbers, tail numbers, hosts and fixed names, never a client's text.
 
+use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 
-use gerrow_protocol::uplink::{AircraftMode, Health};
+use gerrow_api::changes::{HostCondition, HostOverview};
+use gerrow_api::{Aircraft, LinkState, ReplicaHealth, get_state_name};
+use gerrow_journal::replication::Group;
+use gerrow_journal::{Committed, StageCounts};
 use gerrow_record::CommandState;
+use gerrow_uplink::{AircraftMode, Health};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-
-use crate::api::{Aircraft, ReplicaHealth};
-use crate::journal::{Committed, StageCounts, get_state_name};
-use crate::replication::Group;
 
 type Label<T> = [(&'static str, T); 1];
 
@@ -40,8 +41,12 @@ pub struct Metrics {
     pub commands_in_flight: Gauge,
     pub journal_failing: Gauge,
     pub write_ahead_log_bytes: Gauge,
+    pub telemetry_backlog_seconds: Gauge,
     pub relayed_host_count: Gauge,
     pub received_datagrams: Counter,
+    pub dropped_datagrams: Counter,
+    /// Empty unless this replica leads.
+    hosts: Mutex<Vec<HostOverview>>,
 }
 
 impl Default for Metrics {
@@ -53,8 +58,11 @@ impl Default for Metrics {
             commands_in_flight: Gauge::default(),
             journal_failing: Gauge::default(),
             write_ahead_log_bytes: Gauge::default(),
+            telemetry_backlog_seconds: Gauge::default(),
             relayed_host_count: Gauge::default(),
             received_datagrams: Counter::default(),
+            dropped_datagrams: Counter::default(),
+            hosts: Mutex::default(),
         }
     }
 }
@@ -64,8 +72,15 @@ impl Metrics {
         self.responses.get_or_create(&[("status", status)]).inc();
     }
 
+    /// Returns the previous hosts.
+    pub fn replace_hosts(&self, hosts: Vec<HostOverview>) -> Vec<HostOverview> {
+        std::mem::replace(&mut self.hosts.lock().expect("no holder panics"), hosts)
+    }
+
     pub fn observe_latencies(&self, committed: &[Committed]) {
-        for Committed { command, first_new_stage, .. } in committed {
+        for Committed { command, first_new_stage, .. } in
+            committed.iter().filter(|committed| !committed.command.is_fetched)
+        {
             for stage in &command.stages[*first_new_stage..] {
                 if stage.state == CommandState::Executed && command.restores.is_none() && command.position.is_some() {
                     let latency_us = stage.time_unix_us.saturating_sub(command.stages[0].time_unix_us);
@@ -89,16 +104,25 @@ impl Metrics {
             restored.inc_by(counts.restored_setpoint_count);
             registry.register("commands", "Commands that entered each state", stages);
             registry.register("restored_setpoints", "Reverted setpoints restored", restored);
+            let start_time = ConstGauge::new(counts.start_event_id as f64 / 1e6);
+            registry.register("command_counts_start_time_seconds", "When the journal's counts were 0", start_time);
         }
         registry.register("commands_in_flight", "Commands without an outcome", self.commands_in_flight.clone());
         registry.register("acknowledgement_seconds", "Acceptance to receipt", self.acknowledgement_seconds.clone());
         registry.register("journal_commit_seconds", "Duration of a transaction", self.commit_seconds.clone());
         registry.register("journal_failing", "1 while the journal can't be written", self.journal_failing.clone());
         registry.register("journal_wal_bytes", "Size of the write-ahead log", self.write_ahead_log_bytes.clone());
+        registry.register(
+            "telemetry_backlog_seconds",
+            "Telemetry not yet compared with every peer's",
+            self.telemetry_backlog_seconds.clone(),
+        );
         register_replicas(&mut registry, group);
+        register_hosts(&mut registry, &self.hosts.lock().expect("no holder panics"));
         registry.register("relayed_hosts", "Machines reached through a follower", self.relayed_host_count.clone());
         registry.register("http_responses", "Responses by status", self.responses.clone());
         registry.register("received_datagrams", "Datagrams from aircraft", self.received_datagrams.clone());
+        registry.register("dropped_datagrams", "Datagrams that the socket dropped", self.dropped_datagrams.clone());
 
         for (name, description, get_value) in AIRCRAFT_GAUGES {
             let family = Family::<Label<u32>, Gauge<f64, AtomicU64>>::default();
@@ -107,6 +131,7 @@ impl Metrics {
             }
             registry.register(format!("aircraft_{name}"), description, family);
         }
+        register_links(&mut registry, fleet);
         let missed_frames = Family::<Label<u32>, Counter>::default();
         // A 0 before the first report would look like a reset of the counter, and the next value like new misses.
         for (number, count) in fleet.iter().filter_map(|aircraft| Some((aircraft.number, aircraft.missed_frame_count?)))
@@ -121,12 +146,55 @@ impl Metrics {
                 lanes.get_or_create(&labels).set((health == Health::Healthy).into());
             }
         }
+        let names = Family::<[(&str, String); 2], Gauge>::default();
+        for Aircraft { number, tail_number, .. } in fleet {
+            let tail_number = tail_number.as_ref().map(ToString::to_string).unwrap_or_default();
+            names.get_or_create(&[("aircraft", number.to_string()), ("tail_number", tail_number)]).set(1);
+        }
+        registry.register("aircraft_info", "1, with the aircraft's tail number", names);
         registry.register("aircraft_lane_healthy", "1 while the lane of actuator:surfaces is healthy", lanes);
         registry.register("aircraft_missed_frames", "Frames without an output", missed_frames);
 
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to a string can't fail");
         text
+    }
+}
+
+fn register_hosts(registry: &mut Registry, hosts: &[HostOverview]) {
+    let lateness = Family::<Label<String>, Gauge<f64, AtomicU64>>::default();
+    let conditions = Family::<[(&str, String); 2], Gauge>::default();
+    for host in hosts.iter().filter(|host| host.condition.is_some()) {
+        if let Some(lateness_us) = host.lateness_us {
+            lateness.get_or_create(&[("host", host.name.clone())]).set(f64::from(lateness_us) / 1e6);
+        }
+        for condition in HostCondition::ALL {
+            let labels = [("host", host.name.clone()), ("condition", format!("{condition:?}").to_lowercase())];
+            conditions.get_or_create(&labels).set((host.condition == Some(condition)).into());
+        }
+    }
+    registry.register("host_lateness_seconds", "Mean excess of a round trip to the host over 4 ms", lateness);
+    registry.register("host_condition", "1 for the onboard host's current condition", conditions);
+}
+
+fn register_links(registry: &mut Registry, fleet: &[Aircraft]) {
+    type LinkGauge = (&'static str, &'static str, fn(&LinkState) -> Option<f64>);
+    let gauges: [LinkGauge; 5] = [
+        ("round_trip_seconds", "Absent while the relay is silent", |link| Some(f64::from(link.round_trip_ms?) / 1e3)),
+        ("receive_loss_ratio", "Lost share of the aircraft's packets", |link| Some(link.loss_from_aircraft)),
+        ("transmit_loss_ratio", "Lost share of the gateway's packets", |link| Some(link.loss_to_aircraft)),
+        ("receive_bytes_per_second", "From the aircraft", |link| Some(link.kbit_s_from_aircraft * 125.0)),
+        ("transmit_bytes_per_second", "To the aircraft", |link| Some(link.kbit_s_to_aircraft * 125.0)),
+    ];
+    for (name, description, get_value) in gauges {
+        let family = Family::<[(&str, u32); 3], Gauge<f64, AtomicU64>>::default();
+        for Aircraft { number, links, .. } in fleet {
+            for (link, value) in links.iter().filter_map(|link| Some((link, get_value(link)?))) {
+                let labels = [("aircraft", *number), ("link", link.link.into()), ("relay", link.relay.into())];
+                family.get_or_create(&labels).set(value);
+            }
+        }
+        registry.register(format!("link_{name}"), description, family);
     }
 }
 

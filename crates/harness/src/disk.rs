@@ -10,13 +10,14 @@ use gerrow_law::driver::Mark;
 use gerrow_protocol::decode_stored_entry;
 use gerrow_protocol::message::{ChainEntry, RecordRequest};
 use gerrow_protocol::node::LogReply;
-use gerrow_protocol::uplink::ChainWrite;
+use gerrow_uplink::ChainWrite;
 
 #[derive(Hash)]
 pub(super) enum Write {
     Append(Vec<u8>),
     Rewrite(Vec<Vec<u8>>),
-    Journal(Box<ChainWrite>),
+    /// One transaction.
+    Journal(Vec<ChainWrite>),
 }
 
 impl Write {
@@ -53,6 +54,8 @@ impl Hash for LogIndex {
 pub struct Disk {
     writes: Vec<Rc<Write>>,
     durable_count: usize,
+    /// How often it has lost a durable write, or the proof that it has lost none.
+    pub loss_count: u64,
     fsync: Option<Fsync>,
     log_index: Rc<LogIndex>,
     /// Each with the number of writes that must be durable before the process gets it.
@@ -79,6 +82,7 @@ impl Disk {
 
     /// Leaves only the first `write_count` writes to the next boot.
     pub fn keep_prefix(&mut self, write_count: usize) {
+        self.loss_count += u64::from(write_count < self.durable_count);
         self.writes.truncate(write_count);
         (self.durable_count, self.fsync) = (self.writes.len(), None);
         (self.log_index, self.log_replies) = Default::default();
@@ -91,11 +95,11 @@ impl Disk {
 
     /// Replaces the journal of a gateway that is not running.
     pub fn replace_journal(&mut self, writes: Vec<ChainWrite>) {
-        self.replace_writes(writes.into_iter().map(|write| Write::Journal(Box::new(write))));
+        self.replace_writes(writes.into_iter().map(|write| Write::Journal(vec![write])));
     }
 
     fn replace_writes(&mut self, writes: impl Iterator<Item = Write>) {
-        self.writes = writes.map(Rc::new).collect();
+        (self.writes, self.loss_count) = (writes.map(Rc::new).collect(), self.loss_count + 1);
         self.keep_prefix(self.writes.len());
     }
 
@@ -140,9 +144,9 @@ impl Disk {
 
     /// Returns the journal's writes among those with these `indexes`.
     pub fn iter_journal_writes(&self, indexes: Range<usize>) -> impl Iterator<Item = &ChainWrite> {
-        self.writes[indexes].iter().filter_map(|write| match &**write {
-            Write::Journal(write) => Some(&**write),
-            _ => None,
+        self.writes[indexes].iter().flat_map(|write| match &**write {
+            Write::Journal(writes) => &writes[..],
+            _ => &[],
         })
     }
 
@@ -150,7 +154,7 @@ impl Disk {
         self.writes.push(Rc::new(write));
     }
 
-    pub(super) fn has_unsynced_writes(&self) -> bool {
+    fn has_unsynced_writes(&self) -> bool {
         self.durable_count < self.writes.len()
     }
 

@@ -2,7 +2,7 @@
 
 use gerrow_law::Law;
 use gerrow_protocol::message::{Message, Vote};
-use gerrow_record::{Event, FaultEvent, FaultPhase, FlightKind, Frame, Inputs, Manifest, Process, Topology};
+use gerrow_record::{Event, FaultEvent, FaultPhase, FlightKind, Frame, Manifest, Process, Topology};
 
 /// Returns the manifest of a flight whose links may lose anything, so that only the safety clauses apply.
 pub fn create_untimed_manifest(law: &dyn Law, topology: Topology) -> Manifest {
@@ -27,23 +27,14 @@ pub fn create_fault_event(kind: &str, mode: Option<&str>, target: Process, phase
 }
 
 /// Returns the event that a healthy sender of `message` records. A forged message can become part of an applied record
-/// or a binding, which the checker then traces to its author.
+/// or a binding, which the checker then traces to its author. A vote's event lacks the samples, as the message does.
 pub fn describe_message(message: &Message) -> Option<Event> {
     Some(match message {
         Message::Sample(sample) => Event::Sample { frame: sample.frame, values: sample.values.clone() },
         Message::Binding(binding) => Event::Bound { id: binding.command.body.spec.id.clone(), frame: binding.frame },
-        Message::Vote(Vote { record, repair_round, .. }) => Event::Vote {
-            frame: record.frame,
-            round: *repair_round,
-            digest: record.compute_digest(),
-            parent: record.parent,
-            inputs: Inputs {
-                samples: record.inputs.samples.clone(),
-                command: record.inputs.command.as_ref().map(|command| command.body.spec.clone()),
-                reset: record.inputs.reset,
-            },
-            output: record.output.clone(),
-        },
+        Message::Vote(Vote { record, repair_round, .. }) => {
+            record.describe_vote(record.compute_digest(), *repair_round, <_>::default(), <_>::default())
+        }
         _ => return None,
     })
 }

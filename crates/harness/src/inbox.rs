@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 
 use gerrow_protocol::node::TrafficClass;
 use gerrow_record::Process;
-use gerrow_runtime::RateLimiter;
+use gerrow_runtime::{RateLimiter, get_source_index};
 
 use crate::{Datagram, find_earliest_ns};
 
@@ -48,7 +48,9 @@ impl Inbox {
 
     pub(super) fn push_datagram(&mut self, now_ns: i64, datagram: Datagram, arrival_ns: i64) {
         let Datagram { sender, class, bytes, .. } = datagram;
-        if self.get_muted_sources() >> sender.get_index() & 1 != 0 && Some(arrival_ns) < self.get_unmute_ns() {
+        if self.get_muted_sources() >> get_source_index(Some(sender)) & 1 != 0
+            && Some(arrival_ns) < self.get_unmute_ns()
+        {
             return;
         }
         let socket = match class {
@@ -78,7 +80,7 @@ impl Inbox {
     }
 
     fn get_muted_sources(&self) -> u32 {
-        self.limiter.as_ref().map_or(0, |limiter| limiter.get_muted_sources().into())
+        self.limiter.as_ref().map_or(0, |limiter| limiter.get_muted_sources())
     }
 
     /// Passes what has arrived by `now_ns` to `handle_datagram`, background socket first. Nothing is read between two
@@ -88,7 +90,7 @@ impl Inbox {
         for socket in [&mut self.background, &mut self.prompt] {
             let mut queued_bytes = 0;
             while let Some((_, sender, mut buffer)) = socket.pop_front_if(|(arrival_ns, ..)| *arrival_ns <= now_ns) {
-                if filtered_sources >> sender.get_index() & 1 == 0 {
+                if filtered_sources >> get_source_index(Some(sender)) & 1 == 0 {
                     queued_bytes += buffer.len() + DATAGRAM_OVERHEAD_BYTES;
                     if queued_bytes > RECEIVE_BUFFER_BYTES {
                         self.drops.overflow_count += 1;

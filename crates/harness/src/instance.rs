@@ -4,8 +4,8 @@ use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
 use gerrow_protocol::node::{DiscreteReply, Outbox, SurfaceReport};
-use gerrow_protocol::uplink::Uplink;
 use gerrow_record::Frame;
+use gerrow_uplink::Uplink;
 
 use crate::{Disk, HarnessNode, Inbox, find_earliest_ns};
 

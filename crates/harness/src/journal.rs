@@ -1,129 +1,130 @@
-//! What the gateway's driver keeps in SQLite, in memory.
+//! The committed state of the gateway's journal, in memory instead of SQLite, so that a model checker can clone it.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
+use std::collections::BTreeMap;
 
-use gerrow_law::driver::Mark;
+use gerrow_api::{ApiError, Command};
+use gerrow_gateway_core::journal::{Applied, ChainChange, Change, Committed, Journal, Transaction};
+use gerrow_law::ChainRecordId;
 use gerrow_protocol::message::ChainRecord;
-use gerrow_protocol::node::{Outbox, TrafficClass};
-use gerrow_protocol::uplink::{ChainWrite, CommandRecord, JournalSummary, StoredChain, StoredRecord, Uplink};
 use gerrow_record::{CommandAction, CommandId, CommandState, Process};
+use gerrow_uplink::{ChainWrite, CommandRecord, JournalId, JournalIdentity, JournalSummary, StoredChain, StoredRecord};
 
-/// A datagram that may not leave before the first `write_count` writes are durable.
-#[derive(Clone, Hash)]
-pub(super) struct HeldDatagram {
-    pub write_count: usize,
-    pub receiver: Process,
-    pub class: TrafficClass,
-    pub bytes: Vec<u8>,
-}
-
-#[derive(Clone, Hash)]
-struct Row {
-    /// The index in the order of acceptance.
-    index: usize,
-    latest: CommandRecord,
-    committed: Option<CommandRecord>,
-}
-
-#[derive(Clone, Default, Hash)]
-pub(super) struct Journal {
-    rows: BTreeMap<CommandId, Row>,
-    /// Each with whether it is committed.
-    chain_records: BTreeMap<Mark, (ChainRecord, bool)>,
+#[derive(Clone, Default)]
+pub(super) struct MemoryJournal {
+    /// Each with its index in the order of acceptance.
+    rows: BTreeMap<CommandId, (usize, CommandRecord)>,
+    chain_records: BTreeMap<ChainRecordId, ChainRecord>,
     chains: BTreeMap<Process, StoredChain>,
-    pub held_datagrams: VecDeque<HeldDatagram>,
+    /// A scenario names its commands in advance, so the prefix of each generated ID is here, and not in its text.
+    pub id_prefixes: BTreeMap<CommandId, JournalId>,
 }
 
-impl Journal {
-    pub fn from_writes<'a>(writes: impl Iterator<Item = &'a ChainWrite>) -> Self {
-        let mut journal = Self::default();
-        for write in writes {
-            journal.store_write(write.clone());
-            journal.commit_write(write);
-        }
-        journal
+impl Journal for MemoryJournal {
+    fn find_command(&self, id: &CommandId, _: Option<u32>) -> Result<Option<Command>, ApiError> {
+        Ok(self.find_row(id).map(|record| Command::from_record(0, record.clone())))
     }
 
-    pub fn create_summary(&self, generation: Option<u64>, now_unix_ms: u64) -> JournalSummary {
+    fn list_commands(&self, _: u32, action: CommandAction, limit: u32) -> Result<Vec<Command>, ApiError> {
+        let records = self.list_records().into_iter().rev().filter(|record| record.spec.action == action);
+        Ok(records.take(limit as usize).map(|record| Command::from_record(0, record)).collect())
+    }
+
+    fn find_record(&self, _: u32, id: ChainRecordId) -> Result<Option<StoredRecord>, ApiError> {
+        Ok(self.chain_records.get(&id).map(|record| StoredRecord {
+            command: record.get_spec().and_then(|spec| self.find_row(&spec.id)).cloned(),
+            record: record.clone(),
+        }))
+    }
+
+    /// No scenario has a client that stores values.
+    fn find_value(&self, _: &str) -> Result<Option<String>, ApiError> {
+        Ok(None)
+    }
+
+    fn is_generated_under(&self, id: &CommandId, journal_id: JournalId) -> bool {
+        self.id_prefixes.get(id) == Some(&journal_id)
+    }
+}
+
+impl MemoryJournal {
+    pub fn create_empty_successor(&self) -> Self {
+        Self { id_prefixes: self.id_prefixes.clone(), ..Self::default() }
+    }
+
+    pub fn create_summary(&self, identity: JournalIdentity, now_unix_ms: u64) -> JournalSummary {
         let chains = Process::ACTUATORS.map(|actuator| self.chains.get(&actuator).cloned().unwrap_or_default());
         let records = self.list_records();
-        let ranked_setpoints = records.iter().filter(|record| record.spec.value.is_some()).cloned().collect();
+        let last_position = records.iter().filter_map(|record| record.get_origin()?.position).max().unwrap_or(0);
+        let is_ranked = |record: &&CommandRecord| {
+            record.spec.action.is_repeatable() || !record.spec.action.get_definition().supersedes.is_empty()
+        };
+        let ranked_setpoints = records.iter().filter(is_ranked).cloned().collect();
         let (closed, open): (Vec<_>, _) = records.into_iter().partition(|record| record.state.is_final());
-        let executed_setpoints = CommandAction::SETPOINTS.map(|action| {
+        let executed_setpoints = CommandAction::iter_settings().filter_map(|action| {
             let executed = closed.iter().filter(|record| record.state == CommandState::Executed);
             executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
         });
         JournalSummary {
             open,
-            executed_setpoints,
+            executed_setpoints: executed_setpoints.collect(),
             ranked_setpoints,
             chains,
-            generation,
+            identity,
+            last_position,
             now_unix_ms,
             ..Default::default()
         }
     }
 
-    /// Returns the part of `write` that changed the journal, if any.
-    pub fn store_write(&mut self, mut write: ChainWrite) -> Option<ChainWrite> {
-        write.command.take_if(|command| !self.store_record(command));
+    /// Returns the row of `write`, if that has changed the journal.
+    pub fn apply_write<'a>(&mut self, write: &'a ChainWrite) -> Option<&'a CommandRecord> {
         let chain = self.chains.entry(write.actuator).or_default();
         if let Some(record) = &write.record {
-            let mark = record.compute_mark();
-            chain.head = chain.head.max(Some(mark));
-            self.chain_records.entry(mark).or_insert_with(|| (record.clone(), false));
+            let id = record.compute_mark();
+            chain.head = chain.head.max(Some(id));
+            self.chain_records.insert(id, record.clone());
         }
         write.state.iter().for_each(|state| chain.state.clone_from(state));
-        (write.command.is_some() || write.record.is_some() || write.state.is_some()).then_some(write)
+        let record = write.command.as_ref()?;
+        let index = match self.rows.get(&record.spec.id) {
+            Some((index, stored)) => record.supersedes(stored).then_some(*index)?,
+            None => self.rows.len(),
+        };
+        self.rows.insert(record.spec.id.clone(), (index, record.clone()));
+        Some(record)
     }
 
-    pub fn commit_write(&mut self, write: &ChainWrite) {
-        if let Some(record) = &write.record {
-            self.chain_records.get_mut(&record.compute_mark()).expect("the record was stored").1 = true;
-        }
-        if let Some(command) = &write.command {
-            self.rows.get_mut(&command.spec.id).expect("the row was stored").committed = Some(command.clone());
-        }
-    }
-
-    /// Returns the latest record of `id`, which may be uncommitted.
-    pub fn find_record(&self, id: &CommandId) -> Option<&CommandRecord> {
-        self.rows.get(id).map(|row| &row.latest)
-    }
-
-    /// Returns whether `record` changed the journal.
-    fn store_record(&mut self, record: &CommandRecord) -> bool {
-        let (id, index) = (&record.spec.id, self.rows.len());
-        match self.rows.get_mut(id) {
-            Some(row) if !record.supersedes(&row.latest) => return false,
-            Some(row) => row.latest.clone_from(record),
-            None => drop(self.rows.insert(id.clone(), Row { index, latest: record.clone(), committed: None })),
-        }
-        true
+    pub fn find_row(&self, id: &CommandId) -> Option<&CommandRecord> {
+        self.rows.get(id).map(|(_, record)| record)
     }
 
     pub fn list_records(&self) -> Vec<CommandRecord> {
         let mut rows: Vec<_> = self.rows.values().collect();
-        rows.sort_unstable_by_key(|row| row.index);
-        rows.iter().map(|row| row.latest.clone()).collect()
-    }
-
-    /// Lets `uplink` search the committed records. Returns whether it asked.
-    pub fn serve_lookups(&self, uplink: &mut Uplink, outbox: &mut Outbox) -> bool {
-        let mut find_record = |mark| {
-            let committed = self.chain_records.get(&mark).filter(|(_, is_committed)| *is_committed);
-            Ok::<_, Infallible>(committed.map(|(record, _)| StoredRecord {
-                command: record.get_spec().and_then(|spec| self.rows.get(&spec.id)?.committed.clone()),
-                record: record.clone(),
-            }))
-        };
-        uplink.needs_journal() && uplink.read_journal(outbox, &mut find_record).is_ok()
+        rows.sort_unstable_by_key(|(index, _)| index);
+        rows.into_iter().map(|(_, record)| record.clone()).collect()
     }
 }
 
+/// Returns the changes of commands and chains in `transaction`.
+pub fn list_writes(transaction: Transaction) -> Vec<ChainWrite> {
+    let rows = transaction.writes.into_iter().filter_map(|write| match write.change {
+        Change::Submitted { record, .. } | Change::Record(record) => Some(create_row_write(*record)),
+        Change::Cancelled { .. } => None,
+    });
+    let convert_change =
+        |ChainChange { actuator, record, state, .. }| ChainWrite { actuator, record, command: None, state };
+    rows.chain(transaction.chain_changes.into_iter().map(convert_change)).collect()
+}
+
+/// Returns the effect of a transaction that has changed `records`.
+pub fn create_applied(records: Vec<CommandRecord>) -> Applied {
+    let convert_record =
+        |record| Committed { command: Command::from_record(0, record), first_new_stage: 0, is_current: false };
+    Applied { commands: records.into_iter().map(convert_record).collect(), ..Applied::default() }
+}
+
 /// Returns the write that stores only `command`.
-pub fn create_row_write(command: CommandRecord) -> ChainWrite {
+fn create_row_write(command: CommandRecord) -> ChainWrite {
     ChainWrite { actuator: command.spec.action.get_actuator(), record: None, command: Some(command), state: None }
 }
 
@@ -139,11 +140,19 @@ mod tests {
             let id = number.to_string().parse().unwrap();
             create_row_write(CommandRecord {
                 state: CommandState::Executed,
-                mark: Some(Mark { sequence: Sequence(number), digest: Digest::GENESIS }),
-                ..CommandRecord::new(CommandSpec { id, action: CommandAction::SetAltitude, value: Some(100.0) }, None)
+                mark: Some(ChainRecordId { sequence: Sequence(number), digest: Digest::GENESIS }),
+                ..CommandRecord::new(
+                    CommandSpec { id, action: gerrow_record::reference::SET_ALTITUDE, value: 100.0.into() },
+                    None,
+                )
             })
         });
-        let summary = Journal::from_writes(writes.iter()).create_summary(None, 0);
-        assert_eq!(summary.executed_setpoints.map(|record| record?.get_sequence()), [Some(Sequence(5)), None, None]);
+        let mut journal = MemoryJournal::default();
+        assert!(writes.iter().all(|write| journal.apply_write(write).is_some()));
+        let summary = journal.create_summary(Default::default(), 0);
+        assert_eq!(
+            Vec::from_iter(summary.executed_setpoints.iter().map(CommandRecord::get_sequence)),
+            [Some(Sequence(5))]
+        );
     }
 }

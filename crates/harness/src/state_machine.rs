@@ -6,8 +6,9 @@ use std::sync::Arc;
 use gerrow_law::Law;
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::NodeConfig;
+use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::node::{DiscreteReply, LogReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
-use gerrow_protocol::uplink::{JournalSummary, Uplink};
+use gerrow_uplink::{JournalSummary, Uplink};
 
 /// What a process is given when it starts.
 pub struct Boot {
@@ -67,6 +68,10 @@ impl Node for StateMachine {
         self.get_node().handle_surface_report(now_ns, report, outbox);
     }
 
+    fn replace_keys(&mut self, keys: &KeyRing) {
+        self.get_node().replace_keys(keys);
+    }
+
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         self.get_node().poll(now_ns, outbox)
     }
@@ -78,11 +83,17 @@ impl Node for StateMachine {
 
 /// A [`StateMachine`], or a wrapper around one.
 pub trait HarnessNode: Node {
+    fn borrow_state_machine(&self) -> &StateMachine;
+
     /// Returns the state machine, and the reading of its local clock at `host_ns`.
     fn get_state_machine(&mut self, host_ns: i64) -> (&mut StateMachine, i64);
 }
 
 impl HarnessNode for StateMachine {
+    fn borrow_state_machine(&self) -> &StateMachine {
+        self
+    }
+
     fn get_state_machine(&mut self, host_ns: i64) -> (&mut StateMachine, i64) {
         (self, host_ns)
     }

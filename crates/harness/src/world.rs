@@ -7,18 +7,19 @@ use std::mem;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use gerrow_airframe::{DiscreteBackup, SimulatedAirframe, UnknownField};
+use gerrow_gateway_core::leader::Leader;
 use gerrow_law::Law;
+use gerrow_physics::{PhysicsSetup, SignalError};
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
-use gerrow_protocol::uplink::{CommandRecord, Uplink};
 use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
+use gerrow_uplink::{CommandRecord, JournalId, Uplink};
 
-use crate::journal::Journal;
-use crate::{
-    Boot, Client, Datagram, DeviceMessage, Devices, Environment, HarnessNode, Instance, Request, SurfaceRestart,
-};
+use crate::client::RequestId;
+use crate::journal::MemoryJournal;
+use crate::{Boot, Client, Datagram, Devices, Environment, HarnessNode, Instance, Request, SurfaceRestart};
 
+#[derive(Clone)]
 pub struct WorldConfig {
     /// By process index. They also give the aircraft's number and topology.
     pub keys: Vec<KeyRing>,
@@ -48,7 +49,11 @@ pub struct World<N> {
     wake_times_ns: [Option<i64>; Process::PEER_COUNT],
     rescheduled: ProcessSet,
     pub devices: Devices,
-    pub(super) journal: Rc<Journal>,
+    /// The core of the running gateway.
+    pub(super) leader: Option<Rc<Leader<RequestId>>>,
+    /// The gateway's latest journal ID, and when it first started under that.
+    pub(super) epoch: Option<(JournalId, i64)>,
+    pub(super) journal: Rc<MemoryJournal>,
     /// `None` for a single gateway. Three replicas are one disk, whose writes are the committed ones. Raise this before a
     /// start that Raft can't prove lossless, which includes every start on a stale or empty disk.
     pub journal_generation: Option<u64>,
@@ -57,16 +62,17 @@ pub struct World<N> {
 
 impl<N: HarnessNode> World<N> {
     /// Returns a world at virtual time 0, in which only the devices run.
-    pub fn new(config: WorldConfig) -> Result<Self, UnknownField> {
-        let (keys, origin) = (&config.keys[0], Frame::from_time_ns(config.epoch_ns));
-        let airframe = SimulatedAirframe::new(config.law.get_description(), config.seed, keys.get_aircraft(), origin)?;
+    pub fn new(config: WorldConfig) -> Result<Self, SignalError> {
+        let devices = Devices::new(PhysicsSetup::from_law(&*config.law), config.seed, config.keys[0].get_aircraft())?;
         let mut world = Self {
             now_ns: 0,
             frame_offset_ns: config.epoch_ns,
             instances: config.keys.iter().map(|_| Instance::new()).collect(),
             wake_times_ns: [None; Process::PEER_COUNT],
             rescheduled: ProcessSet::default(),
-            devices: Devices::new(airframe),
+            devices,
+            leader: None,
+            epoch: None,
             journal: Rc::default(),
             journal_generation: None,
             client: Rc::default(),
@@ -97,7 +103,7 @@ impl<N: HarnessNode> World<N> {
         &self.client
     }
 
-    /// Returns the gateway's latest records, in the order of acceptance.
+    /// Returns the gateway's committed records, in the order of acceptance.
     pub fn list_journal_records(&self) -> Vec<CommandRecord> {
         self.journal.list_records()
     }
@@ -135,7 +141,7 @@ impl<N: HarnessNode> World<N> {
 
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
-        self.run_surface_timer(time_ns, environment);
+        self.run_airframe_timer(time_ns, environment);
         self.now_ns = self.now_ns.max(time_ns);
     }
 
@@ -175,7 +181,11 @@ impl<N: HarnessNode> World<N> {
         environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
     }
 
-    pub fn deliver_datagram(&mut self, datagram: Datagram, arrival_ns: i64) {
+    pub fn deliver_datagram(&mut self, mut datagram: Datagram, arrival_ns: i64) {
+        // A relay forwards both classes to the prompt socket.
+        if datagram.sender == Process::GATEWAY {
+            datagram.class = gerrow_protocol::node::TrafficClass::Prompt;
+        }
         if datagram.class.is_bound_by(datagram.receiver) {
             let now_ns = self.now_ns;
             self.get_instance_mut(datagram.receiver).inbox.push_datagram(now_ns, datagram, arrival_ns);
@@ -213,6 +223,16 @@ impl<N: HarnessNode> World<N> {
         instance.disk.keep_prefix(instance.disk.count_durable_writes(now_ns) + kept_count);
         instance.outbox.clear();
         (instance.node, instance.pause, instance.deadline_ns) = (None, None, None);
+        self.leader.take_if(|_| process == Process::GATEWAY);
+    }
+
+    /// Gives their process new keys, now and for its later starts.
+    pub fn replace_keys(&mut self, keys: KeyRing) {
+        let (now_ns, process) = (self.now_ns, keys.get_process());
+        let instance = self.get_instance_mut(process);
+        instance.node.iter_mut().for_each(|node| node.replace_keys(&keys));
+        instance.request_poll(now_ns);
+        Rc::make_mut(&mut self.config).keys[process.get_index()] = keys;
     }
 
     /// Starts a process that is not running. Its first poll is due at once.
@@ -220,14 +240,10 @@ impl<N: HarnessNode> World<N> {
         let (now_ns, wall_ns, settings) = (self.now_ns, self.read_wall_ns(process), Rc::clone(&self.config));
         let keys = settings.keys[process.get_index()].clone();
         let sensor_driver = match process.get_role() {
-            Role::Sensor(sensor_index) => Some(self.devices.create_sensor_driver(sensor_index)),
+            Role::Sensor(sensor_index) => Some(self.devices.get_sensor_driver(sensor_index)),
             _ => None,
         };
-        let journal = (process == Process::GATEWAY).then(|| {
-            let disk = &self.get_instance(process).disk;
-            self.journal = Rc::new(Journal::from_writes(disk.iter_journal_writes(0..disk.count_writes())));
-            self.journal.create_summary(self.journal_generation, self.read_gateway_unix_ms())
-        });
+        let journal = (process == Process::GATEWAY).then(|| self.begin_leadership());
         let instance = self.get_instance_mut(process);
         instance.boot_count += 1;
         let (pid, host_ns) = (instance.boot_count * 100 + process.get_index() as u32, instance.read_clock_ns(now_ns));
@@ -256,75 +272,16 @@ impl<N: HarnessNode> World<N> {
         }
     }
 
-    pub fn back_up_discrete_devices(&mut self) -> DiscreteBackup {
-        self.devices.get_airframe().back_up_discrete_devices()
-    }
-
-    /// Restarts the discrete devices, with their memory or else on a stale or empty `backup`.
-    pub fn restart_discrete_devices(&mut self, backup: Option<DiscreteBackup>) {
-        // A token is replaced far less often than once in a nanosecond.
-        let first_token = self.now_ns as u64;
-        self.devices.get_airframe().restart_discrete_devices(backup, first_token);
-    }
-
-    /// Moves a deadline from the clock of `process` to virtual time. A device has one clock, on which it compares a
-    /// closure's deadline with the first request of any process.
+    /// Moves a deadline from the clock of `process` to virtual time, which is the airframe's clock.
     pub(super) fn convert_deadline(&self, process: Process, deadline_ns: Option<&mut i64>) {
         let offset_ns = self.now_ns - self.get_instance(process).read_clock_ns(self.now_ns);
         deadline_ns.into_iter().for_each(|deadline_ns| *deadline_ns = deadline_ns.saturating_add(offset_ns));
-    }
-
-    fn deliver_device_message(&mut self, environment: &mut impl Environment) {
-        let now_ns = self.now_ns;
-        let reply = match self.devices.in_flight.pop_front().expect("a device message is due").1 {
-            DeviceMessage::Request(actuator, mut request) => {
-                self.convert_deadline(actuator, request.operation.get_deadline_mut());
-                Some((actuator, self.devices.get_airframe().handle_request(actuator, &request, now_ns)))
-            }
-            DeviceMessage::EffectEnd { has_failed } => self.devices.get_airframe().confirm_effect(has_failed),
-            DeviceMessage::Reply(actuator, reply) => {
-                let instance = self.get_instance_mut(actuator);
-                instance.device_replies.push(reply);
-                return instance.request_poll(now_ns);
-            }
-            DeviceMessage::SurfaceActuation(lane, actuation) => {
-                return self.deliver_actuation(lane, &actuation, environment);
-            }
-            DeviceMessage::SurfaceRequest(lane, request) => {
-                return self.deliver_surface_request(lane, &request, environment);
-            }
-            DeviceMessage::SurfaceReport(lane, report) => return self.deliver_surface_report(lane, report),
-            DeviceMessage::SurfaceSynced(memory) => return self.finish_surface_fsync(memory, environment),
-        };
-        if let Some((actuator, reply)) = reply {
-            self.devices.send_message(now_ns, DeviceMessage::Reply(actuator, reply), environment);
-        }
-        self.record_device_events(environment);
-    }
-
-    pub(super) fn record_device_events(&mut self, environment: &mut impl Environment) {
-        let mut has_started_effect = false;
-        for (process, event) in self.devices.get_airframe().take_events() {
-            has_started_effect |= matches!(event, Event::Effect { .. });
-            environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
-        }
-        if has_started_effect {
-            self.devices.send_message(self.now_ns, DeviceMessage::EffectEnd { has_failed: false }, environment);
-        }
     }
 }
 
 /// Covers the state on which the processes' future actions depend.
 impl<N: Hash> Hash for World<N> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (
-            self.now_ns,
-            &self.instances,
-            &self.devices,
-            &self.journal.held_datagrams,
-            self.journal_generation,
-            &self.client,
-        )
-            .hash(hasher);
+        (self.now_ns, &self.instances, &self.devices, &self.leader, self.journal_generation, &self.client).hash(hasher);
     }
 }

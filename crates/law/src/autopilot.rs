@@ -17,7 +17,7 @@ const MAX_ROLL_DEG: f32 = 25.0;
 const ALTITUDE_GAIN: f32 = 0.12;
 const CLIMB_RATE_GAINS: Gains = Gains { proportional: 0.4, integral: 0.08 };
 const PITCH_GAINS: Gains = Gains { proportional: 0.08, integral: 0.02 };
-/// Without it, the short-period mode of JSBSim's transports diverges (journal/autopilot.md).
+/// Without it, the short-period mode of JSBSim's transports diverges (journal/decisions/autopilot.md).
 const PITCH_RATE_GAIN: f32 = 0.12;
 const PITCH_FILTER_S: f32 = 0.1;
 const HEADING_GAIN: f32 = 1.8;

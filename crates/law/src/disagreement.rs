@@ -5,12 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::FieldRange;
+use crate::FieldRules;
 
 /// While only suspects deliver, the law gets the prediction for this many frames, and then their samples.
 const MAX_HOLD_FRAMES: u8 = 25;
 
-pub(crate) type Candidates<'a> = [Option<&'a [f32]>; 3];
+pub(crate) type Candidates<'a> = [Option<&'a [f64]>; 3];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DisagreementMonitor {
@@ -29,18 +29,20 @@ impl DisagreementMonitor {
     /// Removes the `candidates` that must not be selected, possibly all. Returns the mask of the disagreeing sensors.
     pub(crate) fn filter_candidates(
         &mut self,
-        ranges: &[FieldRange],
-        prediction: &[f32],
+        fields: &[FieldRules],
+        prediction: &[f64],
         candidates: &mut Candidates,
     ) -> u8 {
-        let differ = |left: &[f32], right: &[f32]| {
-            let mut fields = ranges.iter().zip(left.iter().zip(right));
-            fields.any(|(range, (&left, &right))| range.subtract_values(left, right).abs() > range.tolerance)
+        let differ = |left: &[f64], right: &[f64]| {
+            let mut triples = fields.iter().zip(left.iter().zip(right));
+            triples.any(|(field, (&left, &right))| field.subtract_numbers(left, right).abs() > field.tolerance)
         };
         let present = create_mask(candidates, |_| true);
-        let count_agreeing =
-            |sample: &[f32]| candidates.iter().flatten().filter(|other| !differ(sample, other)).count();
-        let confirmed = create_mask(candidates, |sample| count_agreeing(sample) > 1);
+        let confirmed = [(0, 1), (0, 2), (1, 2)].into_iter().fold(0, |confirmed, (first, second)| {
+            let pair_mask = 1 << first | 1 << second;
+            let pair = candidates[first].zip(candidates[second]).filter(|_| pair_mask & !confirmed != 0);
+            if pair.is_some_and(|(left, right)| !differ(left, right)) { confirmed | pair_mask } else { confirmed }
+        });
         // A prediction that is old, or that has followed a suspect, is no evidence.
         if self.is_prediction_trusted() && confirmed != present {
             self.suspects |= create_mask(candidates, |sample| differ(sample, prediction));
@@ -59,6 +61,6 @@ impl DisagreementMonitor {
     }
 }
 
-pub(crate) fn create_mask(candidates: &Candidates, is_included: impl Fn(&[f32]) -> bool) -> u8 {
+pub(crate) fn create_mask(candidates: &Candidates, is_included: impl Fn(&[f64]) -> bool) -> u8 {
     candidates.iter().rfold(0, |mask, candidate| mask << 1 | u8::from(candidate.is_some_and(&is_included)))
 }

@@ -1,6 +1,6 @@
 //! Structs of named, ranged `f32` fields: a law's sensor and output types.
 
-use crate::{Field, Values};
+use crate::Values;
 
 /// The name and the valid values of one field.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,12 +41,6 @@ impl FieldRange {
     }
 }
 
-impl From<&FieldRange> for Field {
-    fn from(range: &FieldRange) -> Self {
-        Self { name: range.name.to_owned(), min: range.min, max: range.max }
-    }
-}
-
 /// Returns `minuend - subtrahend` along the shorter arc of a circle of length `period`. The operands must be at
 /// most one period apart.
 pub fn subtract_wrapping(minuend: f32, subtrahend: f32, period: f32) -> f32 {
@@ -73,7 +67,7 @@ pub trait Fields: Sized {
     }
 }
 
-/// Defines a struct of 1 to 16 public `f32` fields, and implements [`Fields`] for it.
+/// Defines a struct of 1 to 48 public `f32` fields, and implements [`Fields`] for it.
 ///
 /// ```
 /// gerrow_law::define_fields! {
@@ -125,7 +119,7 @@ macro_rules! define_fields {
 
         const _: () = {
             let field_count = <$name as $crate::Fields>::RANGES.len();
-            assert!(field_count <= $crate::MAX_FIELD_COUNT, concat!(stringify!($name), " has more than 16 fields"));
+            assert!(field_count <= $crate::MAX_FIELD_COUNT, concat!(stringify!($name), " has more than 48 fields"));
             $(assert!($min < $max, concat!("the minimum of ", stringify!($field), " is not below its maximum"));)+
         };
     };

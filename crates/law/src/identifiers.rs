@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::{Add, Sub};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// The length of a frame: 50 Hz.
 pub const FRAME_NS: i64 = 20_000_000;
@@ -60,8 +60,9 @@ impl fmt::Display for Frame {
 pub struct Sequence(pub u64);
 
 /// A BLAKE3 hash truncated to 128 bits. Text formats hold it as hexadecimal.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Digest(pub [u8; 16]);
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Digest(#[serde(with = "hex_or_bytes")] pub [u8; 16]);
 
 impl Digest {
     /// The parent of an aircraft's first record.
@@ -80,18 +81,90 @@ impl fmt::Debug for Digest {
     }
 }
 
-impl Serialize for Digest {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() { hex::serialize(self.0, serializer) } else { self.0.serialize(serializer) }
+/// Names a record of an actuator's hash chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChainRecordId {
+    pub sequence: Sequence,
+    pub digest: Digest,
+}
+
+/// Names one unbroken history of a device's memory. It is random. Text formats hold it as hexadecimal.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct MemoryId(#[serde(with = "hex_or_bytes")] pub [u8; 8]);
+
+impl MemoryId {
+    /// Stands for no memory.
+    pub const NONE: Self = Self([0; 8]);
+}
+
+impl fmt::Debug for MemoryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
     }
 }
 
-impl<'de> Deserialize<'de> for Digest {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            hex::deserialize(deserializer).map(Self)
-        } else {
-            Deserialize::deserialize(deserializer).map(Self)
+/// Increases when a process of an aircraft is moved to another host, so that a device can refuse the one it replaces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct SlotVersion(pub u32);
+
+/// Serde functions for an array of bytes whose length is a multiple of 4. Text formats hold it as hexadecimal.
+///
+/// Postcard makes a call for each element of an array, and only a float has a fixed size of several bytes. So the bytes pass as
+/// `f32` words, which gives the same encoding.
+pub mod hex_or_bytes {
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::ser::SerializeTuple;
+    use serde::{Deserializer, Serializer};
+
+    #[inline]
+    pub fn serialize<S: Serializer, const N: usize>(bytes: &[u8; N], serializer: S) -> Result<S::Ok, S::Error> {
+        const { assert!(N.is_multiple_of(4)) };
+        if serializer.is_human_readable() {
+            return hex::serialize(bytes, serializer);
         }
+        let mut words = serializer.serialize_tuple(N / 4)?;
+        bytes.as_chunks().0.iter().try_for_each(|&word| words.serialize_element(&f32::from_le_bytes(word)))?;
+        words.end()
+    }
+
+    #[inline]
+    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(deserializer: D) -> Result<[u8; N], D::Error>
+    where
+        [u8; N]: hex::FromHex<Error: std::fmt::Display>,
+    {
+        match deserializer.is_human_readable() {
+            true => hex::deserialize(deserializer),
+            false => deserializer.deserialize_tuple(N / 4, WordVisitor::<N>),
+        }
+    }
+
+    struct WordVisitor<const N: usize>;
+
+    impl<'de, const N: usize> Visitor<'de> for WordVisitor<N> {
+        type Value = [u8; N];
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "{N} bytes")
+        }
+
+        #[inline]
+        fn visit_seq<A: SeqAccess<'de>>(self, mut words: A) -> Result<[u8; N], A::Error> {
+            let mut bytes = [0; N];
+            for (index, chunk) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
+                let word: f32 = words.next_element()?.ok_or_else(|| A::Error::invalid_length(4 * index, &self))?;
+                *chunk = word.to_le_bytes();
+            }
+            Ok(bytes)
+        }
+    }
+
+    #[test]
+    fn encoding_is_that_of_the_bytes_also_for_a_signaling_nan() {
+        let digest =
+            super::Digest(*[[1, 0, 0x80, 0x7f], [0xff; 4], [0; 4], [1, 2, 3, 4]].as_flattened().first_chunk().unwrap());
+        assert_eq!(postcard::to_stdvec(&digest).unwrap(), digest.0);
+        assert_eq!(postcard::from_bytes(&digest.0), Ok(digest));
     }
 }

@@ -9,8 +9,8 @@
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use crate::disagreement::{DisagreementMonitor, create_mask};
-use crate::{FieldRange, Fields, Samples, SensorFlags, Values};
+use crate::disagreement::{Candidates, DisagreementMonitor, create_mask};
+use crate::{FieldRules, Numbers, RuleList, SensorFlags, Values};
 
 /// Increment it with each change of behavior. A record replays with the revision that flew it.
 pub(crate) const SELECTION_VERSION: u32 = 4;
@@ -41,7 +41,7 @@ impl SensorHistory {
     }
 }
 
-/// The part of the replicated state that sensor selection owns.
+/// The state of the selection of one group of fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Selector {
     /// Empty before the first selection.
@@ -56,11 +56,14 @@ pub(crate) struct Selector {
 
 impl Selector {
     /// Returns `None` if no sample is both valid and not frozen.
-    pub(crate) fn select_values<S: Fields>(&mut self, samples: &Samples, version: u32) -> Option<(S, SensorFlags)> {
-        let valid_samples =
-            samples.each_ref().map(|sample| sample.as_deref().filter(|values| S::accepts_values(values)));
+    pub(crate) fn select_numbers(
+        &mut self,
+        fields: &RuleList,
+        valid_samples: Candidates,
+        version: u32,
+    ) -> Option<(Numbers, SensorFlags)> {
         let frozen_count = self.count_frozen();
-        let hashes = valid_samples.map(|sample| sample.map(hash_values));
+        let hashes = valid_samples.map(|sample| sample.map(|numbers| hash_numbers(fields, numbers)));
         match version {
             0..=2 => self.update_histories(hashes, version),
             3 => self.count_rounds(hashes),
@@ -70,10 +73,9 @@ impl Selector {
         let mut flags = SensorFlags::default();
         let mut candidates = [None; 3];
         for (sensor_index, valid_sample) in valid_samples.into_iter().enumerate() {
-            match valid_sample {
-                None if samples[sensor_index].is_some() => flags.invalid |= 1 << sensor_index,
-                _ if self.histories[sensor_index].is_frozen() => flags.frozen |= 1 << sensor_index,
-                _ => candidates[sensor_index] = valid_sample,
+            match self.histories[sensor_index].is_frozen() {
+                true => flags.frozen |= 1 << sensor_index,
+                false => candidates[sensor_index] = valid_sample,
             }
         }
         if candidates.iter().all(Option::is_none) {
@@ -84,27 +86,52 @@ impl Selector {
             && self.count_frozen() > frozen_count
             && let [only] = candidates.iter().flatten().collect::<ArrayVec<_, 3>>()[..]
         {
-            (self.prediction, self.monitor) = (only.iter().copied().collect(), DisagreementMonitor::default());
+            (self.prediction, self.monitor) = (fields.encode_numbers(only), DisagreementMonitor::default());
         }
         let was_trusted = self.monitor.is_prediction_trusted();
+        let mut prediction = fields.decode_words(&self.prediction);
         if version >= 1 {
-            flags.disagreeing = self.monitor.filter_candidates(S::RANGES, &self.prediction, &mut candidates);
+            flags.disagreeing = self.monitor.filter_candidates(fields, &prediction, &mut candidates);
         }
         flags.used = create_mask(&candidates, |_| true);
 
-        let candidates: ArrayVec<&[f32], 3> = candidates.into_iter().flatten().collect();
-        let selection = S::RANGES.iter().enumerate().map(|(index, range)| match candidates[..] {
-            [first, second, third] => Some(select_median(range, [first[index], second[index], third[index]])),
-            [first, second] => Some(select_nearer(range, [first[index], second[index]], self.prediction.get(index))),
-            [only] => Some(only[index]),
-            _ => self.prediction.get(index).copied(),
-        });
-        let selection: Values = selection.collect::<Option<_>>()?;
-        if !was_trusted && self.monitor.is_prediction_trusted() {
-            self.prediction = selection.clone();
+        let candidates: ArrayVec<&[f64], 3> = candidates.into_iter().flatten().collect();
+        let mut selection = Numbers::new();
+        for (index, field) in fields.iter().enumerate() {
+            selection.push(select_number(field, index, &candidates, prediction.get(index))?);
         }
-        self.update_prediction(S::RANGES, &selection);
-        Some((S::from_values(&selection)?, flags))
+        if !was_trusted && self.monitor.is_prediction_trusted() || prediction.len() != selection.len() {
+            prediction.clone_from(&selection);
+        }
+        for (field, (predicted, &selected)) in fields.iter().zip(prediction.iter_mut().zip(&selection)) {
+            *predicted = predict_number(field, *predicted, selected);
+        }
+        self.prediction = fields.encode_numbers(&prediction);
+        Some((selection, flags))
+    }
+
+    /// Selects an optional group, which is present if most of the sensors in `usable_mask` have it. A tie keeps the last
+    /// frame's answer. The flags name only sensors that deliver the group.
+    pub(crate) fn select_optional(
+        &mut self,
+        fields: &RuleList,
+        valid_samples: Candidates,
+        usable_mask: u8,
+    ) -> (Option<Numbers>, SensorFlags) {
+        let (was_present, valid_mask) = (!self.prediction.is_empty(), create_mask(&valid_samples, |_| true));
+        let (numbers, flags) = self.select_numbers(fields, valid_samples, SELECTION_VERSION).unzip();
+        let frozen = (0..3).map(|index| u8::from(self.histories[index].is_frozen()) << index).sum::<u8>() & valid_mask;
+        let disagreeing = flags.map_or(0, |flags| flags.disagreeing) & valid_mask;
+        let (present_count, absent_count) =
+            ((valid_mask & !frozen).count_ones(), (usable_mask & !valid_mask).count_ones());
+        // Without a prediction, nothing decides between two samples that disagree.
+        let is_undecided = !was_present && present_count == 2 && disagreeing != 0;
+        let is_present = present_count + u32::from(was_present) > absent_count && !is_undecided;
+        let numbers = numbers.filter(|_| is_present);
+        if numbers.is_none() {
+            (self.prediction, self.monitor) = <_>::default();
+        }
+        (numbers, SensorFlags { frozen, disagreeing, ..<_>::default() })
     }
 
     fn count_frozen(&self) -> usize {
@@ -202,20 +229,29 @@ impl Selector {
             }
         }
     }
+}
 
-    fn update_prediction(&mut self, ranges: &[FieldRange], selection: &Values) {
-        if self.prediction.len() != selection.len() {
-            self.prediction = selection.clone();
+fn predict_number(field: &FieldRules, predicted: f64, selected: f64) -> f64 {
+    let correction = field.round_result(f64::from(PREDICTION_GAIN) * field.subtract_numbers(selected, predicted));
+    // No value lies between two variants.
+    if field.has_variants { selected } else { field.limit_number(predicted + correction) }
+}
+
+fn select_number(field: &FieldRules, index: usize, candidates: &[&[f64]], prediction: Option<&f64>) -> Option<f64> {
+    match candidates {
+        [first, second, third] if field.has_variants => {
+            Some(select_variant([first[index], second[index], third[index]], prediction))
         }
-        for ((predicted, &selected), range) in self.prediction.iter_mut().zip(selection.iter()).zip(ranges) {
-            *predicted = range.limit_value(*predicted + PREDICTION_GAIN * range.subtract_values(selected, *predicted));
-        }
+        [first, second, third] => Some(select_median(field, [first[index], second[index], third[index]])),
+        [first, second] => Some(select_nearer(field, [first[index], second[index]], prediction)),
+        [only] => Some(only[index]),
+        _ => prediction.copied(),
     }
 }
 
 /// The median is the value outside the most distant pair. Unlike sorting, this definition also holds on a circle.
-fn select_median(range: &FieldRange, [first, second, third]: [f32; 3]) -> f32 {
-    let measure_distance = |left, right| range.subtract_values(left, right).abs();
+fn select_median(field: &FieldRules, [first, second, third]: [f64; 3]) -> f64 {
+    let measure_distance = |left, right| field.subtract_numbers(left, right).abs();
     let without_first = measure_distance(second, third);
     let without_second = measure_distance(first, third);
     let without_third = measure_distance(first, second);
@@ -228,15 +264,24 @@ fn select_median(range: &FieldRange, [first, second, third]: [f32; 3]) -> f32 {
     }
 }
 
-fn select_nearer(range: &FieldRange, [first, second]: [f32; 2], prediction: Option<&f32>) -> f32 {
-    let measure_error = |value| prediction.map(|&predicted| range.subtract_values(value, predicted).abs());
+fn select_nearer(field: &FieldRules, [first, second]: [f64; 2], prediction: Option<&f64>) -> f64 {
+    let measure_error = |value| prediction.map(|&predicted| field.subtract_numbers(value, predicted).abs());
     if measure_error(second) < measure_error(first) { second } else { first }
 }
 
+/// Variants have no order, so the median of three different ones could be the faulty sensor's.
+fn select_variant([first, second, third]: [f64; 3], prediction: Option<&f64>) -> f64 {
+    match prediction {
+        _ if second == third => second,
+        Some(&last) if first != second && first != third => last,
+        _ => first,
+    }
+}
+
 /// FNV-1a over 32-bit words, rotated so that high bits reach low ones. A change of one field always changes it.
-fn hash_values(values: &[f32]) -> [u8; 4] {
+fn hash_numbers(fields: &RuleList, numbers: &[f64]) -> [u8; 4] {
     let mix_value = |hash: u32, value: &f32| (hash ^ value.to_bits()).wrapping_mul(0x0100_0193).rotate_left(13);
-    values.iter().fold(0x811c_9dc5, mix_value).to_le_bytes()
+    fields.encode_numbers(numbers).iter().fold(0x811c_9dc5, mix_value).to_le_bytes()
 }
 
 #[cfg(test)]
@@ -247,9 +292,10 @@ mod tests {
     #[test]
     fn largest_selector_fits_beside_the_largest_law_state() {
         let selector = Selector { prediction: [0.0; MAX_FIELD_COUNT].into_iter().collect(), ..Selector::default() };
-        assert_eq!(
-            postcard::to_stdvec(&(&selector, selector.monitor, selector.unconfirmed_round_counts)).unwrap().len(),
-            MAX_STATE_BYTES - MAX_LAW_STATE_BYTES
-        );
+        let count_bytes = |selector: &Selector| {
+            postcard::to_stdvec(&(selector, selector.monitor, selector.unconfirmed_round_counts)).unwrap().len()
+        };
+        let byte_count = count_bytes(&selector) + MAX_FIELD_COUNT * count_bytes(&Selector::default());
+        assert_eq!(byte_count, MAX_STATE_BYTES - MAX_LAW_STATE_BYTES - 4 * crate::ShortValues::CAPACITY);
     }
 }

@@ -34,8 +34,8 @@ impl ControlLaw for ScriptedLaw {
 fn run_script(script: fn(&mut Vec<u8>) -> f32) -> Result<Step, LawError> {
     let law = create_law(ScriptedLaw(script));
     let zero = law.get_description().safe_output.clone();
-    let state = law.initialize_state(&zero, &SETPOINTS)?;
-    law.compute_step(&state, &[Some(zero), None, None], &SETPOINTS, &mut Vec::new())
+    let state = law.initialize_state(&zero, &SETPOINTS.into())?;
+    law.compute_step(&state, &[Some(zero), None, None], &SETPOINTS.into(), &mut Vec::new())
 }
 
 #[track_caller]
@@ -77,17 +77,17 @@ fn oversized_state_is_an_error() {
 
 #[test]
 fn last_output_of_the_wrong_length_is_an_error() {
-    let error = create_reference_law().initialize_state(&Values::default(), &SETPOINTS).unwrap_err();
+    let error = create_reference_law().initialize_state(&Values::default(), &SETPOINTS.into()).unwrap_err();
     assert_eq!(error, LawError::Failed("last_output has 0 fields; expected 3".to_owned()));
 }
 
 /// Returns a checksum of the states after each of 1,000 frames, and how often they allocated after the first two.
 fn run_reference_law() -> (u64, u64) {
     let law = create_reference_law();
-    let mut state = law.initialize_state(&law.get_description().safe_output, &SETPOINTS).unwrap();
+    let mut state = law.initialize_state(&law.get_description().safe_output, &SETPOINTS.into()).unwrap();
     let (mut next_state, mut checksum) = (Vec::new(), 0u64);
     let mut compute_frame = |frame_index| {
-        law.compute_step(&state, &create_samples(frame_index), &SETPOINTS, &mut next_state).unwrap();
+        law.compute_step(&state, &create_samples(frame_index), &SETPOINTS.into(), &mut next_state).unwrap();
         std::mem::swap(&mut state, &mut next_state);
         checksum = state.iter().fold(checksum, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
     };
@@ -121,12 +121,12 @@ proptest! {
         size_change in prop_oneof![9 => Just(0isize), 1 => -40isize..5],
     ) {
         let law = create_reference_law();
-        let initial_state = law.initialize_state(&law.get_description().safe_output, &SETPOINTS).unwrap();
+        let initial_state = law.initialize_state(&law.get_description().safe_output, &SETPOINTS.into()).unwrap();
         let mut state = Vec::new();
-        law.compute_step(&initial_state, &create_samples(0), &SETPOINTS, &mut state).unwrap();
+        law.compute_step(&initial_state, &create_samples(0), &SETPOINTS.into(), &mut state).unwrap();
         changes.into_iter().for_each(|(index, byte)| *index.get_mut(&mut state) = byte);
         state.resize(state.len().saturating_add_signed(size_change), 0);
-        match law.compute_step(&state, &create_samples(1), &SETPOINTS, &mut Vec::new()) {
+        match law.compute_step(&state, &create_samples(1), &SETPOINTS.into(), &mut Vec::new()) {
             Ok(step) => prop_assert!(step.output.iter().all(|value| value.abs() <= 1.0)),
             Err(error) => prop_assert!(!error.to_string().contains("panic"), "{error}"),
         }

@@ -16,7 +16,7 @@ struct Channel {
 impl Channel {
     fn new(law: Arc<dyn Law>) -> Self {
         let description = law.get_description();
-        let state = law.initialize_state(&description.safe_output, &description.initial_setpoints).unwrap();
+        let state = law.initialize_state(&description.safe_output, &description.initial_settings.into()).unwrap();
         Self { law, state, frame_count: 0 }
     }
 
@@ -28,8 +28,8 @@ impl Channel {
             let create_sample =
                 |altitude_m| [altitude_m, 90.0, 150.0, 0.0, 3.0, 0.0, 0.0, east_m].into_iter().collect();
             let samples = altitudes_m.map(|altitude_m| altitude_m.map(create_sample));
-            let setpoints = self.law.get_description().initial_setpoints;
-            self.law.compute_step(&self.state.clone(), &samples, &setpoints, &mut self.state).unwrap()
+            let setpoints = self.law.get_description().initial_settings;
+            self.law.compute_step(&self.state.clone(), &samples, &setpoints.into(), &mut self.state).unwrap()
         };
         (0..frame_count).map(compute_step).reduce(|_, step| step).unwrap()
     }
@@ -89,11 +89,11 @@ fn record_without_a_selection_version_replays_with_the_first_selection() {
 #[test]
 fn slow_sensor_that_has_left_a_frozen_one_is_no_suspect() {
     let (mut channel, mut flags) = (Channel::new(create_reference_law()), Default::default());
-    let setpoints = channel.law.get_description().initial_setpoints;
+    let setpoints = channel.law.get_description().initial_settings;
     for frame in 0..60 {
         let create_sample = |altitude_m| [altitude_m, 90.0, 150.0, 0.0, 3.0, 0.0, 0.0, 0.0].into_iter().collect();
         let samples = [Some(3000.0), Some(3000.0 - (frame / 5 * 5) as f32), None].map(|value| value.map(create_sample));
-        let step = channel.law.compute_step(&channel.state.clone(), &samples, &setpoints, &mut channel.state);
+        let step = channel.law.compute_step(&channel.state.clone(), &samples, &setpoints.into(), &mut channel.state);
         flags = step.unwrap().sensor_flags;
     }
     assert_eq!([flags.used, flags.frozen, flags.disagreeing], [0b010, 0b001, 0]);

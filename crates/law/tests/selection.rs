@@ -38,7 +38,8 @@ struct Channel {
 impl Channel {
     fn new() -> Self {
         let law = create_law(IdentityLaw);
-        let state = law.initialize_state(&law.get_description().safe_output, &IdentityLaw::INITIAL_SETPOINTS).unwrap();
+        let state =
+            law.initialize_state(&law.get_description().safe_output, &IdentityLaw::INITIAL_SETPOINTS.into()).unwrap();
         Self { law, state }
     }
 
@@ -46,7 +47,8 @@ impl Channel {
     fn try_select(&mut self, samples: [&[f32]; 3]) -> Result<Step, LawError> {
         let samples = samples.map(|values| (!values.is_empty()).then(|| values.iter().copied().collect()));
         let mut next_state = Vec::new();
-        let step = self.law.compute_step(&self.state, &samples, &IdentityLaw::INITIAL_SETPOINTS, &mut next_state)?;
+        let step =
+            self.law.compute_step(&self.state, &samples, &IdentityLaw::INITIAL_SETPOINTS.into(), &mut next_state)?;
         self.state = next_state;
         Ok(step)
     }

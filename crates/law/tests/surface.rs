@@ -1,8 +1,8 @@
 //! The surface's rules, one at a time.
 
-use gerrow_law::driver::{MAX_CLOSURE_LIFETIME_NS, Mark};
+use gerrow_law::driver::Mark;
 use gerrow_law::surface::*;
-use gerrow_law::{Digest, Frame, Sequence, Setpoints};
+use gerrow_law::{Digest, Frame, MemoryId, Sequence, Setpoints};
 
 const START_US: u64 = 1_000_000;
 const EPOCH: Epoch = Epoch(START_US);
@@ -16,6 +16,7 @@ fn create_request(boot: u8) -> SurfaceRequest {
         marked_through: Default::default(),
         seed: None,
         closure: None,
+        versions: Default::default(),
     }
 }
 
@@ -26,10 +27,11 @@ fn create_mark(sequence: u64) -> Mark {
 fn create_summary(frame: u64) -> Summary {
     let setpoints = Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 };
     Summary {
+        retained: <_>::default(),
         epoch: EPOCH,
         frame: Frame(frame),
         digest: Digest([1; 16]),
-        setpoints,
+        setpoints: setpoints.into(),
         history: SetpointHistory::default(),
     }
 }
@@ -156,7 +158,7 @@ fn p2_move_lists_the_setpoints_of_the_records_that_it_skips_and_reports_them_dur
     let report = send_request(&mut surface, 0, create_request(1));
     let executions =
         [(5, 11), (6, 13)].map(|(sequence, frame)| Execution { sequence: Sequence(sequence), frame: Frame(frame) });
-    assert_eq!((&report.executions[..], report.missed_count), (&executions[..], 4));
+    assert_eq!((&report.executions[..], report.missed_frames.unwrap().count), (&executions[..], 4));
     let describe = |report: SurfaceReport| {
         (report.durable_sequence, report.durable_mark, report.grants[0].unwrap().answered_number)
     };
@@ -206,8 +208,8 @@ fn p1_seed_counts_only_until_the_surface_has_moved_and_only_in_a_new_epoch() {
 #[test]
 fn p2_closure_that_may_precede_the_start_raises_the_mark_and_does_not_prove_it() {
     let (mut surface, _) = start_surface();
-    for (deadline_ns, expected) in [(MAX_CLOSURE_LIFETIME_NS - 1, true), (MAX_CLOSURE_LIFETIME_NS, false)] {
-        let closure = Some(Closure { mark: create_mark(7), deadline_ns });
+    for (memory_id, expected) in [(MemoryId::NONE, true), (surface.get_memory().known_epochs.get_memory_id(), false)] {
+        let closure = Some(Closure { mark: create_mark(7), deadline_ns: i64::MAX, memory_id });
         surface.handle_request(0, &SurfaceRequest { closure, ..create_request(1) }, 0);
         assert_eq!(
             (surface.get_memory().mark, surface.get_memory().is_mark_unproven),
@@ -217,13 +219,30 @@ fn p2_closure_that_may_precede_the_start_raises_the_mark_and_does_not_prove_it()
 }
 
 #[test]
-fn frames_since_a_seed_are_missed_unless_it_is_from_the_file_of_an_earlier_release() {
-    for (seed_epoch, expected) in [(Epoch(1), 999), (Epoch(0), 0)] {
+fn frames_since_a_seed_are_not_counted() {
+    for seed_epoch in [Epoch(1), Epoch(0)] {
         let mut surface = Surface::start(3, None, Freshness::Unproven, START_US);
         let tokens = [0, 1, 2].map(|lane| fence_lane(&mut surface, lane, 1));
         let seed = Some(Summary { epoch: seed_epoch, ..create_summary(10) });
         let epoch = send_request(&mut surface, 0, SurfaceRequest { seed, ..create_request(1) }).epoch;
         assert!(send_majority(&mut surface, tokens, Summary { epoch, ..create_summary(1010) }));
-        assert_eq!(surface.get_memory().missed_count, expected);
+        assert_eq!(surface.get_missed_frames().map(|missed| (missed.first_frame.0, missed.count)), Some((1010, 0)));
+    }
+}
+
+#[test]
+fn safe_state_after_a_start_without_proof_is_counted_before_and_after_its_first_output() {
+    let stored = start_surface().0.get_memory().clone();
+    let mut surface = Surface::start(3, Some(stored), Freshness::Unproven, START_US);
+    let tokens = [0, 1, 2].map(|lane| fence_lane(&mut surface, lane, 1));
+    let create_counter = |count| Some(MissedFrames { first_frame: Frame(1000), count });
+    (0..20).for_each(|_| surface.check_timeout(Frame(0)));
+    let report = send_request(&mut surface, 0, SurfaceRequest { marked_through: Frame(1019), ..create_request(1) });
+    assert_eq!(report.missed_frames, create_counter(20));
+    (0..30).for_each(|_| surface.check_timeout(Frame(0)));
+    assert_eq!(surface.take_report().unwrap().missed_frames, create_counter(50));
+    for (frame, expected_count) in [(1050, 50), (1053, 52)] {
+        assert!(send_majority(&mut surface, tokens, Summary { epoch: report.epoch, ..create_summary(frame) }));
+        assert_eq!(surface.get_missed_frames(), create_counter(expected_count));
     }
 }

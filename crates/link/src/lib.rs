@@ -2,7 +2,7 @@
 //!
 //! To move or reclaim a page, the kernel unmaps it from every process. For a page of a shared library under thousands
 //! of processes, that stops them for several frames. The supervisor keeps the executable in huge pages, which stay
-//! where they are, so all code must be in the executable (journal/code-pages.md).
+//! where they are, so all code must be in the executable (journal/decisions/code-pages.md).
 
 #![forbid(unsafe_code)]
 

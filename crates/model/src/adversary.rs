@@ -123,8 +123,12 @@ impl Adversary {
         };
         for (&(voted_frame, digest), (record, proofs)) in &self.votes {
             if voted_frame < frame {
-                let exchange =
-                    Exchange { frame, is_request: false, parent: Some(record.clone()), samples: Default::default() };
+                let exchange = Exchange {
+                    frame,
+                    is_request: false,
+                    parent: Some(record.create_derivation(digest)),
+                    samples: Default::default(),
+                };
                 for peer in &peers {
                     add("a chosen parent and no samples", peer, Message::Exchange(exchange.clone()));
                 }
@@ -205,7 +209,7 @@ impl Adversary {
             add(
                 "a request to close a command",
                 &[command.get_actuator()],
-                Message::Inquiry { command: command.clone(), close: true },
+                Message::Inquiry { command: command.clone(), invalidation: Some(Default::default()) },
             );
         }
     }

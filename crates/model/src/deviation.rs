@@ -170,7 +170,7 @@ impl Listing<'_> {
         if let DeviceMessage::EffectEnd { has_failed } = message {
             self.add_class(Class::Device, delays_ns.map(|delay_ns| create_rescheduling(&[delay_ns])));
             self.add_class(Class::Device, (!has_failed).then_some(Deviation::FailEffect));
-        } else if let DeviceMessage::SurfaceSynced(_) = message {
+        } else if let DeviceMessage::CheckpointSynced(_) = message {
             self.add_class(Class::Stall, delays_ns.map(|delay_ns| create_rescheduling(&[delay_ns])));
             self.add_surface_restarts();
         } else {

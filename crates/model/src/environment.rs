@@ -6,9 +6,9 @@ use std::rc::Rc;
 use gerrow_harness::{Boot, Datagram, DeviceMessage, Environment};
 use gerrow_protocol::message::Message;
 use gerrow_protocol::node::TrafficClass;
-use gerrow_protocol::uplink::CommandRecord;
 use gerrow_protocol::wire::decode_unauthenticated;
 use gerrow_record::{Process, ProcessSet, TimedEvent};
+use gerrow_uplink::CommandRecord;
 
 use crate::HOP_NS;
 use crate::adversary::Adversary;
@@ -29,7 +29,7 @@ impl Traffic {
         use Message::*;
         match message {
             ClockProbe { .. } | ClockReply { .. } | ClockFloor { .. } | ClockHint => Self::Clock,
-            Heartbeat(_) | Challenge { .. } | ObservationRequest { .. } => Self::Heartbeat,
+            Heartbeat(_) | Challenge { .. } | GroundProbe { .. } | ObservationRequest { .. } => Self::Heartbeat,
             Sample(_) | SampleRequest | Exchange(_) | Vote(_) | Delivery(_) | LaneState(_) => Self::Frame,
             Status(_) | StatusRequest | StateRequest { .. } | StateChunk(_) => Self::Frame,
             _ => Self::Command,

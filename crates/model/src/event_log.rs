@@ -4,8 +4,8 @@ use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
 use gerrow_checker::AircraftChecker;
-use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::{Event, TimedEvent};
+use gerrow_uplink::CommandRecord;
 
 use crate::compute_hash;
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::{CommandState, Digest, EpochCause, Event, Frame, Note, Process, ProcessSet, Refusal, TimedEvent};
+use gerrow_uplink::CommandRecord;
 
 use crate::event_log::{EventLog, LogItem};
 

@@ -3,7 +3,7 @@
 //! An aircraft has one default schedule, in which nothing fails. A *deviation* departs from it once: a datagram is
 //! lost, a process restarts, a Byzantine computer sends a forgery. [`explore_scenario`] runs every schedule with up
 //! to a given number of deviations, and has the checker judge each by the promises' safety clauses.
-//! `docs/model-check.md` states the bounds.
+//! `docs/internals/verification.md` states the bounds.
 
 #![forbid(unsafe_code)]
 
@@ -11,6 +11,7 @@ mod adversary;
 mod deviation;
 mod environment;
 mod event_log;
+pub mod exhaustive;
 mod goals;
 mod node;
 mod scenario;

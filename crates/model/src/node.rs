@@ -30,6 +30,10 @@ impl SharedNode {
 }
 
 impl HarnessNode for SharedNode {
+    fn borrow_state_machine(&self) -> &StateMachine {
+        &self.state_machine
+    }
+
     fn get_state_machine(&mut self, host_ns: i64) -> (&mut StateMachine, i64) {
         (self.make_unique(), host_ns)
     }

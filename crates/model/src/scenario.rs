@@ -5,6 +5,7 @@ use std::ops::Range;
 use gerrow_harness::Request;
 use gerrow_record::{
     CommandAction, CommandSpec, CommandState, EpochCause, FRAME_NS, Note, Process, ProcessSet, Refusal, Topology,
+    reference,
 };
 
 use crate::deviation::{Class, Deviation, Disk, OUTAGE_FRAMES};
@@ -98,7 +99,15 @@ impl Scenario {
 fn create_submission(action: CommandAction, ttl_ms: u32) -> (u64, Deviation) {
     let id = action.get_name().parse().expect("an action's name has 1 to 64 bytes");
     let value = action.get_setpoint_index().map(|index| [3500.0, 180.0, 160.0][index]);
-    (0, Deviation::Submit(Request { spec: CommandSpec { id, action, value }, ttl_ms, is_new_id: true }))
+    (
+        0,
+        Deviation::Submit(Request {
+            spec: CommandSpec { id, action, value: value.into() },
+            table: None,
+            ttl_ms,
+            is_new_id: true,
+        }),
+    )
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -107,11 +116,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
 
 fn list_one_lane_scenarios() -> Vec<Scenario> {
     use Goal::*;
-    let release_cargo = create_submission(CommandAction::ReleaseCargo, 10_000);
-    let set_altitude = create_submission(CommandAction::SetAltitude, 10_000);
+    let release_cargo = create_submission(reference::RELEASE_CARGO, 10_000);
+    let set_altitude = create_submission(reference::SET_ALTITUDE, 10_000);
     // It expires after frame 1, in which it executes by default.
-    let cut_fuel = create_submission(CommandAction::CutFuelValve, 50);
-    let restart_engine = create_submission(CommandAction::RestartEngine, 10_000);
+    let cut_fuel = create_submission(reference::CUT_FUEL_VALVE, 50);
+    let restart_engine = create_submission(reference::RESTART_ENGINE, 10_000);
     let erase_gateway = (1, Deviation::Restart(Process::GATEWAY, Disk::Empty));
     let erase_channels = Process::CHANNELS.map(|channel| (2, Deviation::Restart(channel, Disk::Empty)));
     let base = Scenario {
@@ -165,7 +174,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             small_bound: 2,
             large_bound: 3,
             liars: &[],
-            script: vec![set_altitude.clone(), create_submission(CommandAction::SetHeading, 10_000)],
+            script: vec![set_altitude.clone(), create_submission(reference::SET_HEADING, 10_000)],
             window: 0..3,
             tail_frames: 3 * SHORT_TAIL_FRAMES,
             classes: SURFACE_CLASSES,
@@ -176,7 +185,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             name: "stalls",
             small_bound: 2,
             liars: &[],
-            script: vec![create_submission(CommandAction::ReleaseCargo, 200)],
+            script: vec![create_submission(reference::RELEASE_CARGO, 200)],
             window: 0..2,
             tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
             classes: &[Class::Stall, Class::Outage, Class::Device],
@@ -186,7 +195,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
         Scenario {
             name: "devices",
             liars: &[],
-            script: vec![create_submission(CommandAction::ReleaseCargo, 90), cut_fuel.clone()],
+            script: vec![create_submission(reference::RELEASE_CARGO, 90), cut_fuel.clone()],
             window: 0..2,
             classes: &[Class::Device, Class::Interruption, Class::Stall, Class::CommandRestart, Class::Cancellation],
             goals: vec![
@@ -205,7 +214,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             script: vec![release_cargo.clone()],
             window: 0..1,
             classes: &[Class::Device, Class::CommandRestart, Class::Cancellation],
-            goals: vec![(2, ClosedByCancellation), (1, ExecutedDespiteCancellation)],
+            goals: vec![(1, Noted(Note::CommandClosed)), (2, ClosedByCancellation), (1, ExecutedDespiteCancellation)],
             ..base
         },
         Scenario {
@@ -238,7 +247,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             window: 0..2,
             tail_frames: OUTAGE_FRAMES,
             classes: &[Class::CommandRestart],
-            goals: vec![(1, ResubmissionRecognized), (1, Noted(Note::CommandClosed))],
+            goals: vec![(1, ResubmissionRecognized)],
             ..base
         },
         Scenario {
@@ -257,7 +266,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
 
 fn list_three_lane_scenarios() -> Vec<Scenario> {
     use Goal::*;
-    let set_altitude = create_submission(CommandAction::SetAltitude, 10_000);
+    let set_altitude = create_submission(reference::SET_ALTITUDE, 10_000);
     let erase_lane = |lane: usize| (1, Deviation::Restart(Process::LANES[lane], Disk::Empty));
     let disconnect = |senders, receivers, duration_ns| {
         (0, Deviation::Disconnect { links: Links { senders, receivers }, duration_ns })
@@ -268,7 +277,7 @@ fn list_three_lane_scenarios() -> Vec<Scenario> {
         large_bound: 2,
         topology: Topology::THREE_LANES,
         liars: &[Process::CHANNELS[1]],
-        script: vec![create_submission(CommandAction::SetAltitude, 90)],
+        script: vec![create_submission(reference::SET_ALTITUDE, 90)],
         window: 0..3,
         tail_frames: 2 * SHORT_TAIL_FRAMES,
         classes: SHORT_CLASSES,

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use gerrow_law::TableContent;
 use gerrow_law::driver::Mark;
 use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
+use crate::journal_id::{JournalId, JournalIdentity};
 use crate::message::{ChainRecord, Issuer, Origin, Outcome, SignedCommand};
-
-pub const CONSOLE_ID_PREFIX: &str = "console-";
 
 /// What is known about a command's acceptance. Version 3 of the journal stored the first two variants, as an `Option`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,10 +19,17 @@ pub enum Acceptance {
     Origin(Box<Origin>),
 }
 
+/// What has set a command's deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DeadlineCause {
+    TimeToLive,
+    /// It, or an earlier command, did not execute while another actuator's command waited.
+    Stall,
+}
+
 /// One row of the gateway's journal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommandRecord {
-    #[serde(with = "gerrow_record::named_spec")]
     pub spec: CommandSpec,
     /// `None` for a command that the gateway learned from a record without an origin.
     pub ttl_ms: Option<u32>,
@@ -34,9 +41,11 @@ pub struct CommandRecord {
     pub first_bound_frame: Option<Frame>,
     pub executed_frame: Option<Frame>,
     pub reason: Option<String>,
-    /// The version with the latest expiry, or the one that has a receipt.
+    /// The latest version, or the one that has a receipt.
     pub signed: Option<SignedCommand>,
     pub cancel_requested: bool,
+    /// The operator who first requested its cancellation.
+    pub cancelled_by: Option<String>,
     /// The reverted setpoint command that the gateway repeats with this one.
     pub restores: Option<CommandId>,
     /// Why the gateway has stopped trying to execute the command. Once this is durable, no boot signs or renews it.
@@ -45,10 +54,15 @@ pub struct CommandRecord {
     pub mark: Option<Mark>,
     /// A version of each of the ID's other records, which must be closed after `signed`.
     pub unsettled: Vec<SignedCommand>,
-    /// The generation of a replicated journal that has accepted or resumed it, and so knows everything about it.
-    pub generation: Option<u64>,
+    /// The journal that has accepted it. `None` if another journal may have changed it since.
+    pub accepted_by: Option<JournalIdentity>,
+    /// The last frame in which it may execute. `None` if it is from a controller's log or from an earlier version.
+    pub deadline_frame: Option<Frame>,
+    pub deadline_cause: DeadlineCause,
     /// Whether an operator has given up records that may hold its outcome.
     pub is_waived: bool,
+    /// The rows whose digest `spec` has. `None` also if the command is from a controller's log.
+    pub table: Option<TableContent>,
 }
 
 impl CommandRecord {
@@ -65,12 +79,16 @@ impl CommandRecord {
             reason: None,
             signed: None,
             cancel_requested: false,
+            cancelled_by: None,
             restores: None,
             rejection_cause: None,
             mark: None,
             unsettled: Vec::new(),
-            generation: None,
+            accepted_by: None,
+            deadline_frame: None,
+            deadline_cause: DeadlineCause::TimeToLive,
             is_waived: false,
+            table: None,
         }
     }
 
@@ -94,16 +112,16 @@ impl CommandRecord {
         }
     }
 
-    /// Returns the Unix time at which an operator issued this setpoint. `None` for any other command.
-    pub fn get_setpoint_time_ms(&self) -> Option<u64> {
+    /// Returns the Unix time at which an operator issued this command. `None` for one of the gateway.
+    pub fn get_issue_time_ms(&self) -> Option<u64> {
         let time_ms = self.get_origin().map(Origin::get_issue_time_ms).or(self.get_start_time_ms());
         let is_rollback = self.get_origin().is_some_and(|origin| origin.issuer == Issuer::Rollback);
-        time_ms.filter(|_| self.restores.is_none() && !is_rollback && self.spec.action.get_setpoint_index().is_some())
+        time_ms.filter(|_| self.restores.is_none() && !is_rollback)
     }
 
-    /// Returns the issue time of a command of the web console, which generates its IDs with [`CONSOLE_ID_PREFIX`].
-    pub fn get_console_time_ms(&self) -> Option<u64> {
-        self.get_origin()?.issued_at_ms.filter(|_| self.spec.id.as_str().starts_with(CONSOLE_ID_PREFIX))
+    /// As [`Self::get_issue_time_ms`], and `None` unless the command is a setpoint.
+    pub fn get_setpoint_time_ms(&self) -> Option<u64> {
+        self.get_issue_time_ms().filter(|_| self.spec.action.is_repeatable())
     }
 
     /// Returns the command's rank among the setpoints: its sequence number, or that of the command that it restores.
@@ -115,12 +133,16 @@ impl CommandRecord {
     }
 
     /// Returns whether the journal must replace `stored`, which has the same ID, with this record. An ID never
-    /// changes its action or value, since a client would take the other command's outcome for its own.
+    /// changes its action or value, since a client would take the other command's outcome for its own. A final
+    /// row changes only to gain its cancellation, since a fetch can find its verdict record last.
     pub fn supersedes(&self, stored: &Self) -> bool {
-        !stored.state.is_final() && self.spec == stored.spec && self != stored
+        let adds_cancellation = self.cancelled_by.is_some()
+            && stored.cancelled_by.is_none()
+            && (self.mark, self.get_final_outcome()) == (stored.mark, stored.get_final_outcome());
+        (!stored.state.is_final() || adds_cancellation) && self.spec == stored.spec && self != stored
     }
 
-    pub(crate) fn get_final_outcome(&self) -> Option<Outcome> {
+    pub fn get_final_outcome(&self) -> Option<Outcome> {
         match self.state {
             CommandState::Executed => {
                 Some(Outcome::Executed { bound_frame: self.bound_frame?, executed_frame: self.executed_frame? })
@@ -145,8 +167,8 @@ impl CommandRecord {
 pub struct ChainState {
     /// The parents that the journal lacks, of the records that it holds.
     pub missing: BTreeSet<Mark>,
-    /// The generation of a replicated journal in which a leader has read the device's mark and the controllers' heads.
-    pub verified_generation: Option<u64>,
+    /// The journal ID under which a leader has read the device's mark and the controllers' heads.
+    pub verified_journal_id: Option<JournalId>,
 }
 
 /// One atomic change of the chain of `actuator`.

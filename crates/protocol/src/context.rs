@@ -47,8 +47,6 @@ pub struct Endpoint {
     pub clock: FrameClock,
     pub tuning: Tuning,
     pub boot: BootId,
-    /// The boot in each peer's latest clock probe or reply.
-    pub peer_boots: [Option<BootId>; Process::PEER_COUNT],
     pub is_heartbeat_due: bool,
     /// For each computer, the latest frame in which it caused costly operations, and how many.
     pub costly_operations: [(Frame, u8); 5],

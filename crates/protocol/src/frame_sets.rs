@@ -58,6 +58,11 @@ impl DeliveryRuns {
         self.runs[controller] = if is_continued { (earlier.0, earlier.1.max(later.1)) } else { later };
     }
 
+    /// Returns whether both controllers have delivered in the latest frame or the one before.
+    pub fn are_both_delivering(&self) -> bool {
+        self.runs[0].1.0.abs_diff(self.runs[1].1.0) <= 1
+    }
+
     pub fn has_delivered(&self, controller: usize) -> bool {
         self.runs[controller] != Default::default()
     }

@@ -8,6 +8,7 @@ pub use gerrow_law::driver::{
 use gerrow_record::{Event, Process};
 
 use crate::command_record::{ChainWrite, CommandRecord};
+use crate::keys::KeyRing;
 use crate::message::{ChainEntry, Condition, RecordRequest};
 
 /// A state machine. `now_ns` is the process's local monotonic clock, read after the input arrived.
@@ -29,6 +30,9 @@ pub trait Node {
     /// Says whether the node's flight record or file has `condition`, which an onboard node reports and doesn't act on.
     fn set_condition(&mut self, _condition: Condition, _is_active: bool) {}
 
+    /// Passes the keys of a newer version of the aircraft's configuration.
+    fn replace_keys(&mut self, _keys: &KeyRing) {}
+
     /// Acts on the inputs so far and on expired timers.
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup;
 
@@ -46,7 +50,7 @@ pub struct Wakeup {
     pub on_background: bool,
 }
 
-/// Selects one of a computer's two sockets. Any other process has only the prompt one.
+/// Selects one of the two sockets of a computer, or for the gateway of each relay. Any other process has only the prompt one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TrafficClass {
     /// Wakes the receiver.
@@ -58,7 +62,7 @@ pub enum TrafficClass {
 impl TrafficClass {
     /// Returns whether `process` has the socket of this class.
     pub fn is_bound_by(self, process: Process) -> bool {
-        self == Self::Prompt || process.is_computer()
+        self == Self::Prompt || process.is_computer() || process == Process::GATEWAY
     }
 }
 

@@ -1,7 +1,7 @@
 //! Derives a process's [`Observation`]s from its traffic and its recorded events, and retains the latest.
 //!
 //! A heartbeat carries each observation once. A gateway that finds a gap in the indexes asks for the rest again, so a
-//! lost heartbeat, a link outage and an empty gateway are one case (journal/stored-events.md).
+//! lost heartbeat, a link outage and an empty gateway are one case (journal/decisions/stored-events.md).
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::config::BootId;
 use crate::message::Condition::{self, *};
 use crate::message::ObservedChange::{self, *};
-use crate::message::{Message, Observation, ObservationPage, SensorFaults};
+use crate::message::{Message, Observation, ObservationPage, RoleReport, SensorFaults, SurfaceMode};
 use crate::node::Action;
 
 const RETAINED_OBSERVATIONS: usize = 256;
@@ -29,8 +29,6 @@ const PROBE_TIMEOUT_FRAMES: u16 = 1250;
 /// Missed frames that are at most this far apart form one run.
 const RUN_GAP_FRAMES: u64 = 50;
 const MAX_RUN_FRAMES: u64 = 3000;
-/// A running lane enters the safe state within this many frames of the surface's last report.
-const MAX_SAFE_STATE_DELAY_FRAMES: u64 = 40;
 /// A peer causes this many observations at once, and then one in each interval, so a liar can't evict the others.
 const BURST_OBSERVATIONS: u16 = 32;
 const OBSERVATION_INTERVAL_FRAMES: u16 = 500;
@@ -61,13 +59,12 @@ pub struct Observer {
     /// The frame after the last output before this boot. A lane's own marks may begin much later.
     outage_start: Option<Frame>,
     boots: [Option<BootId>; Process::PEER_COUNT],
-    /// The latest epoch that the surface has reported to this boot, whether it has moved in it, and the fencing token.
-    surface_state: Option<(Epoch, bool, u64)>,
-    /// Whether the current safe state has its `SafeStateConfirmed`.
-    is_safe_state_confirmed: bool,
-    /// The frames of the surface's latest report to this boot, and of the start of this lane's latest safe state.
-    surface_report_frame: Frame,
-    safe_state_frame: Frame,
+    /// The latest epoch and mode that the surface has reported to this boot, and the fencing token.
+    surface_state: Option<(Epoch, SurfaceMode, u64)>,
+    /// The latest output that the surface has reported to this boot. A restarted surface may report an older one.
+    last_output_frame: Frame,
+    /// Whether this boot has said how its storage is.
+    has_reported_storage: bool,
     /// A leaky bucket for each subject, which loses 1 in each frame.
     bucket_levels: [u16; Process::PEER_COUNT],
     /// The subjects of each condition whose start the bucket has not yet admitted.
@@ -143,7 +140,6 @@ impl Observer {
                 Event::Fenced { frame, .. } if frame > Frame(0) && !self.has_flown => {
                     (self.has_flown, self.outage_start) = (true, Some(frame + 1));
                 }
-                Event::SafeState { frame, entered } => self.set_condition(SafeState, self.process, entered, frame),
                 Event::Missed { frame, count } => {
                     let (first, _, earlier_count) = self.missed_run.unwrap_or((frame, frame, 0));
                     self.missed_run = Some((first, frame + count, earlier_count.saturating_add(count)));
@@ -172,30 +168,29 @@ impl Observer {
     /// Ignores a report that the surface may have sent to an earlier `boot`, and one that another has overtaken.
     pub fn observe_surface_report(&mut self, report: &SurfaceReport, boot: BootId, frame: Frame) {
         let grant = self.process.get_lane().and_then(|lane| report.grants[lane]);
-        let Some(grant) = grant.filter(|grant| grant.boot == boot.0) else { return };
-        let (previous, state) = (self.surface_state, (report.epoch, !report.is_safe(), grant.fencing_token));
+        let Some(grant) = grant.filter(|grant| boot.owns_fence_id(grant.boot)) else { return };
+        let mode = if report.is_safe() { SurfaceMode::Safe } else { SurfaceMode::Flying };
+        let (previous, state) = (self.surface_state, (report.epoch, mode, grant.fencing_token));
         if Some(state) < previous {
             return;
         }
-        let previous_frame = std::mem::replace(&mut self.surface_report_frame, frame);
         self.surface_state = Some(state);
+        let output_frame = report.summary.map_or(Frame(0), |summary| summary.frame);
+        let start_frame = match mode {
+            SurfaceMode::Flying => output_frame,
+            SurfaceMode::Safe => self.last_output_frame.max(output_frame) + SAFE_STATE_MISSED_FRAMES + 1,
+        };
+        self.last_output_frame = self.last_output_frame.max(output_frame);
+        // A surface that has had no output yet is starting.
+        if self.last_output_frame > Frame(0) && previous.is_none_or(|known| (known.0, known.1) != (report.epoch, mode))
+        {
+            self.add_observation(start_frame.min(frame), self.process, SurfaceReported(report.epoch, mode));
+        }
         let previous_epoch = previous.map(|(epoch, ..)| epoch).or(report.summary.map(|summary| summary.epoch));
         let epoch_gap = previous_epoch.map_or(0, |epoch| report.epoch.0.saturating_sub(epoch.0));
-        // An epoch that this lane has missed says nothing about a safe state that it has entered only on its return.
-        let covers_gap = self.safe_state_frame <= previous_frame + MAX_SAFE_STATE_DELAY_FRAMES;
-        if epoch_gap > 0 && (report.is_safe() || covers_gap) {
-            self.confirm_safe_state(frame);
-        }
         let is_fenced = previous.is_none_or(|(.., fencing_token)| fencing_token != grant.fencing_token);
         if is_fenced && epoch_gap >= ObservedChange::MIN_RESTART_EPOCH_GAP {
             self.add_observation(frame, self.process, SurfaceRestarted(report.epoch));
-        }
-    }
-
-    fn confirm_safe_state(&mut self, frame: Frame) {
-        if !self.subjects[SafeState as usize].is_empty() && !std::mem::replace(&mut self.is_safe_state_confirmed, true)
-        {
-            self.add_observation(frame, self.process, SafeStateConfirmed);
         }
     }
 
@@ -230,9 +225,12 @@ impl Observer {
     }
 
     pub fn set_own_condition(&mut self, condition: Condition, is_active: bool) {
-        if let Some(frame) = self.frame {
-            self.set_condition(condition, self.process, is_active, frame);
+        let Some(frame) = self.frame else { return };
+        // Only a successful write ends a failure that an earlier boot has reported.
+        if condition == StorageFailing && !std::mem::replace(&mut self.has_reported_storage, true) && !is_active {
+            self.add_observation(frame, self.process, Left(StorageFailing));
         }
+        self.set_condition(condition, self.process, is_active, frame);
     }
 
     /// Called once in each heartbeat interval in which the process runs, so that its own pause accuses no peer.
@@ -271,10 +269,14 @@ impl Observer {
         self.unsent_index = self.unsent_index.min(first_index);
     }
 
-    pub fn take_page(&mut self) -> ObservationPage {
+    /// Returns the next observations that fit a heartbeat with `report`.
+    pub fn take_page(&mut self, report: &RoleReport) -> ObservationPage {
         let first_index = self.unsent_index.max(self.oldest_index);
         let unsent = self.retained.iter().skip((first_index - self.oldest_index) as usize);
-        let observations: Vec<_> = unsent.take(PAGE_OBSERVATIONS).copied().collect();
+        let mut observations: Vec<_> = unsent.take(PAGE_OBSERVATIONS).copied().collect();
+        if !observations.is_empty() {
+            observations.truncate(report.count_fitting_observations());
+        }
         self.unsent_index = first_index + observations.len() as u64;
         let has_more = self.unsent_index < self.oldest_index + self.retained.len() as u64;
         ObservationPage { first_index, is_oldest: first_index == self.oldest_index, has_more, observations }
@@ -316,19 +318,10 @@ impl Observer {
         if !is_active {
             self.subjects[condition as usize].remove_process(subject);
             self.add_observation(frame, subject, Left(condition));
-            if condition == SafeState {
-                self.surface_report_frame = Frame(0);
-            }
-        } else if condition == SafeState || self.admit_observation(subject) {
+        } else if self.admit_observation(subject) {
             self.subjects[condition as usize].insert_process(subject);
             self.deferred_subjects[condition as usize].remove_process(subject);
             self.add_observation(frame, subject, Entered(condition));
-            if condition == SafeState {
-                (self.is_safe_state_confirmed, self.safe_state_frame) = (false, frame);
-                if self.surface_state.is_some_and(|(_, has_moved, _)| !has_moved) {
-                    self.confirm_safe_state(frame);
-                }
-            }
         } else if self.frame.is_some() {
             self.deferred_subjects[condition as usize].insert_process(subject);
         }

@@ -13,8 +13,13 @@ use crate::clock::{ClockOutput, FrameClock};
 use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint, Machine};
 use crate::controller::Controller;
+use crate::keys::KeyRing;
 use crate::lane::Lane;
-use crate::message::{Condition, Heartbeat, Message, RoleReport, get_heartbeat_interval_frames};
+use crate::lateness::LatenessProbe;
+use crate::message::{
+    Condition, HEARTBEAT_TIME_UNIT_NS, Heartbeat, Message, ProbeEcho, RoleReport, compute_heartbeat_stagger_frames,
+    get_heartbeat_interval_frames,
+};
 use crate::node::{DiscreteReply, LogReply, Node, Outbox, SensorDriver, SurfaceReport, TrafficClass, Wakeup};
 use crate::observer::Observer;
 use crate::sensor::Sensor;
@@ -45,18 +50,28 @@ impl AnyMachine {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HeartbeatCause {
+    Period,
+    Request,
+    Stop,
+}
+
 /// A channel, a controller, a sensor or an actuator. Clones of a sensor share its driver.
 #[derive(Clone)]
 pub struct OnboardNode {
     endpoint: Endpoint,
     machine: AnyMachine,
     observer: Observer,
+    lateness_probe: LatenessProbe,
     pid: u32,
     is_record_failing: bool,
     is_storage_failing: bool,
     heartbeat_count: u64,
     heartbeat_period: Option<u64>,
     challenge_nonce: u64,
+    /// The nonce of the gateway's unanswered probe, and the local time of its arrival.
+    ground_probe: Option<(u64, i64)>,
     mismatched_peers: ProcessSet,
 }
 
@@ -65,9 +80,11 @@ impl OnboardNode {
     pub fn new(config: NodeConfig, law: Arc<dyn Law>, driver: Option<Rc<dyn SensorDriver>>, now_ns: i64) -> Self {
         let (process, topology) = (config.keys.get_process(), config.keys.get_topology());
         let machine = match process.get_role() {
-            Role::Channel(_) => AnyMachine::Channel(Channel::default()),
+            Role::Channel(_) => AnyMachine::Channel(Channel::new(config.tuning)),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
-            Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(driver.expect("a sensor has a driver"))),
+            Role::Sensor(_) => {
+                AnyMachine::Sensor(Sensor::new(driver.expect("a sensor has a driver"), law.get_description()))
+            }
             Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::default()),
             Role::Surfaces => AnyMachine::Lane(Lane::new(process.get_lane().expect("a lane has an index"), &config)),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),
@@ -78,7 +95,6 @@ impl OnboardNode {
             clock: FrameClock::new(process, topology, config.boot, config.clock_offset_ns, now_ns),
             tuning: config.tuning,
             boot: config.boot,
-            peer_boots: Default::default(),
             is_heartbeat_due: false,
             costly_operations: Default::default(),
         };
@@ -86,12 +102,14 @@ impl OnboardNode {
             endpoint,
             machine,
             observer: Observer::new(process, topology),
+            lateness_probe: LatenessProbe::default(),
             pid: config.pid,
             is_record_failing: false,
             is_storage_failing: false,
             heartbeat_count: 0,
             heartbeat_period: None,
             challenge_nonce: 0,
+            ground_probe: None,
             mismatched_peers: ProcessSet::default(),
         }
     }
@@ -112,17 +130,16 @@ impl OnboardNode {
         self
     }
 
-    fn send_heartbeat(&mut self, now_ns: i64, is_stopping: bool, outbox: &mut Outbox) {
+    fn send_heartbeat(&mut self, now_ns: i64, cause: HeartbeatCause, outbox: &mut Outbox) {
         let (mut context, machine) = (Context::new(&mut self.endpoint, now_ns, outbox), self.machine.as_machine());
         let mut report = machine.create_report(context.get_frame());
         if let RoleReport::Surfaces(report) = &mut report
             && report.has_flown()
         {
+            report.clear_digests();
             report.sensor_faults = self.observer.get_sensor_faults();
             report.is_storage_failing = self.is_storage_failing;
-            // A silent surface causes no recorded event, since the lane can't know its state.
-            let is_safe = report.safe_state && report.has_started() || report.is_surface_silent;
-            self.observer.set_own_condition(Condition::SafeState, is_safe);
+            self.observer.set_own_condition(Condition::SurfaceUnreachable, report.is_surface_silent);
         }
         self.heartbeat_count += 1;
         let heartbeat = Heartbeat {
@@ -132,13 +149,22 @@ impl OnboardNode {
             pid: self.pid,
             is_record_failing: self.is_record_failing,
             synchronized: context.get_clock().is_synchronized() && machine.is_ready(),
-            is_stopping,
+            is_stopping: cause == HeartbeatCause::Stop,
+            echo: self.ground_probe.take().and_then(|(nonce, arrival_ns)| {
+                Some(ProbeEcho { nonce, delay_us: ((context.get_now_ns() - arrival_ns) / 1000).try_into().ok()? })
+            }),
             silent_peers: self.observer.get_silent_peers(),
+            peer_lateness_ms: (cause != HeartbeatCause::Stop)
+                .then(|| self.lateness_probe.restart_probe(self.heartbeat_count, &mut context))
+                .flatten(),
+            observations: self.observer.take_page(&report),
             report,
-            observations: self.observer.take_page(),
         };
         let message = Message::Heartbeat(heartbeat);
-        context.send_message([Process::GATEWAY], &message);
+        let class = if cause == HeartbeatCause::Period { TrafficClass::Background } else { TrafficClass::Prompt };
+        let sent_ns =
+            context.get_clock().get_frame_time_ns().div_euclid(HEARTBEAT_TIME_UNIT_NS) * HEARTBEAT_TIME_UNIT_NS;
+        context.endpoint.codec.send_message(sent_ns, [Process::GATEWAY], class, &message, context.outbox);
         // An idle actuator sends little else, and its silence must be observed also while no gateway listens.
         if context.get_process().get_role() == Role::DiscreteActuator {
             context.send_in_class(Process::CONTROLLERS, TrafficClass::Background, &message);
@@ -172,14 +198,13 @@ impl Node for OnboardNode {
             context.send_message(context.get_topology().iter_onboard(), &probe);
         }
         match message {
-            Message::ClockProbe { nonce, boot } => {
-                context.endpoint.peer_boots[sender.get_index()] = Some(boot);
+            Message::ClockProbe { nonce, .. } => {
                 let boot = context.endpoint.boot;
                 context.send_message([sender], &Message::ClockReply { nonce, synchronized, boot });
             }
             Message::ClockHint => _ = context.endpoint.clock.accept_hint(),
-            Message::ClockReply { nonce, synchronized, boot } => {
-                context.endpoint.peer_boots[sender.get_index()] = Some(boot);
+            Message::ClockReply { nonce, synchronized, .. } => {
+                self.lateness_probe.handle_reply(sender, nonce, context.get_now_ns());
                 context.endpoint.clock.handle_reply(sender, nonce, sent_ns, synchronized);
             }
             Message::ClockFloor { floor } if sender.get_role() == Role::Surfaces => {
@@ -188,6 +213,10 @@ impl Node for OnboardNode {
             Message::Challenge { nonce } if sender == Process::GATEWAY => {
                 self.challenge_nonce = nonce;
                 context.endpoint.is_heartbeat_due = true;
+            }
+            Message::GroundProbe { nonce, is_urgent } if sender == Process::GATEWAY => {
+                self.ground_probe = Some((nonce, context.get_now_ns()));
+                context.endpoint.is_heartbeat_due |= is_urgent;
             }
             Message::ObservationRequest { boot, first_index } => {
                 if sender == Process::GATEWAY && boot == context.endpoint.boot {
@@ -241,6 +270,10 @@ impl Node for OnboardNode {
         self.observer.set_own_condition(condition, is_active);
     }
 
+    fn replace_keys(&mut self, keys: &KeyRing) {
+        self.endpoint.codec.keys = keys.clone();
+    }
+
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         let mut context = Context::new(&mut self.endpoint, now_ns, outbox);
         let was_synchronized = context.get_clock().is_synchronized();
@@ -251,14 +284,20 @@ impl Node for OnboardNode {
             self.machine.as_machine().poll(&mut context);
             self.observer.observe_frame(context.get_frame(), context.endpoint.boot);
             self.observer.observe_actions(&context.outbox.actions[action_count..]);
+            // The lanes see no sample while all three are invalid.
+            if let AnyMachine::Sensor(sensor) = &self.machine {
+                self.observer.set_own_condition(Condition::SensorInvalid, sensor.has_invalid_sample());
+            }
         }
 
-        // An aircraft's heartbeats share a frame, so the gateway reads them in one wake-up. The timer is half a frame
+        // An aircraft's heartbeats share a frame, so a relay sends them in one packet. The timer is half a frame
         // late, so a process that works in every frame never wakes for it.
-        let frame = context.get_frame();
+        // Redundant lanes wait for the timer. They then report the same record, which the relay sends once.
+        let has_peer_lanes = context.get_process().get_lane().is_some() && context.get_topology().has_redundant_lanes();
+        let delay_ns = if has_peer_lanes { FRAME_NS / 2 } else { 0 };
+        let frame = Frame::from_time_ns(context.get_clock().get_frame_time_ns() - delay_ns);
         let interval_frames = get_heartbeat_interval_frames(context.get_process());
-        // Hashed, because the numbers of the aircraft on one core are multiples of the core count apart.
-        let stagger_frames = u64::from(context.get_keys().get_aircraft().wrapping_mul(0x9e37_79b9) >> 24);
+        let stagger_frames = compute_heartbeat_stagger_frames(context.get_keys().get_aircraft());
         let period = (frame.0 + stagger_frames) / interval_frames;
         context.wake_in_frame(Frame((period + 1) * interval_frames - stagger_frames), FRAME_NS / 2);
         let is_requested = std::mem::take(&mut context.endpoint.is_heartbeat_due) || synchronized != was_synchronized;
@@ -269,14 +308,15 @@ impl Node for OnboardNode {
         let deadline_ns = context.endpoint.clock.schedule_wakeup(context.deadline_ns);
         let wakeup = Wakeup { deadline_ns, on_background: context.wakes_on_background };
         if is_new_period || is_requested {
-            self.send_heartbeat(now_ns, false, outbox);
+            let cause = if is_requested { HeartbeatCause::Request } else { HeartbeatCause::Period };
+            self.send_heartbeat(now_ns, cause, outbox);
         }
         wakeup
     }
 
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
         self.machine.as_machine().shut_down(&mut Context::new(&mut self.endpoint, now_ns, outbox));
-        self.send_heartbeat(now_ns, true, outbox);
+        self.send_heartbeat(now_ns, HeartbeatCause::Stop, outbox);
     }
 }
 

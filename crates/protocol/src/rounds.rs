@@ -4,7 +4,7 @@
 //! in which it asks for it, and further rounds at growing intervals. A loss that the vote masks therefore costs nothing.
 //!
 //! Requests add to the load that makes input late. So they fill a leaky bucket: the fuller it is, the later the rounds
-//! start, and while it is full they ask nothing (journal/timing-layer.md).
+//! start, and while it is full they ask nothing (journal/decisions/timing-layer.md).
 
 use gerrow_record::{FRAME_NS, Frame};
 
@@ -66,11 +66,13 @@ impl<const HOP_COUNT: i64> RoundTimer<HOP_COUNT> {
         stated_ns + (MAX_HOP_DELAY_NS - stated_ns) * self.bucket.compute_level(frame) / LeakyBucket::FULL_LEVEL
     }
 
-    /// A stage that runs late has waited for its core. With one lane the earlier stages normally share that core, so
-    /// their datagrams are still to come (journal/deadline-order.md).
+    /// A stage that runs late has waited for its core. If the earlier stages wait likewise, their datagrams are still to
+    /// come, and a request would only lengthen the queues (journal/decisions/overload.md). With three lanes a channel asks
+    /// all the same: its request is small, and a stall of its own machine is the likelier cause.
     fn postpone_first_round(&mut self, frame: Frame, offset_ns: i64, context: &Context) {
         let lateness_ns = offset_ns - self.compute_offset_ns(frame, context);
-        if self.frame != frame && lateness_ns > 0 && !context.get_topology().has_redundant_lanes() {
+        let may_postpone = HOP_COUNT > 1 || !context.get_topology().has_redundant_lanes();
+        if self.frame != frame && lateness_ns > 0 && may_postpone {
             let max_delay_ns = (HOP_COUNT * context.get_hop_delay_ns()).min((FRAME_NS - offset_ns) / 3);
             (self.frame, self.round, self.next_offset_ns) = (frame, 0, offset_ns + max_delay_ns.min(4 * lateness_ns));
         }

@@ -8,10 +8,13 @@ use crate::keys::{KeyRing, Tag};
 use crate::message::Message;
 use crate::node::{Action, Outbox, TrafficClass};
 
-pub const WIRE_VERSION: u8 = 6;
+pub const WIRE_VERSION: u8 = 7;
 
 /// Fits an MTU of 1500 with IPv6 and UDP headers.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;
+
+/// What remains of a datagram after the header and the MAC.
+pub const MAX_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - size_of::<Header>() - size_of::<Tag>();
 
 /// The part of a datagram before the message. Its first three fields keep their layout in every wire version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +56,29 @@ pub fn peek_header(datagram: &[u8]) -> Option<Header> {
     postcard::from_bytes(datagram).ok()
 }
 
+/// Postcard writes a tag or a digest byte by byte, and its `to_extend` makes a call of `extend` for each.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// Encodes and decodes the datagrams of one process.
 #[derive(Clone, Debug)]
 pub struct Codec {
@@ -61,6 +87,11 @@ pub struct Codec {
 }
 
 impl Codec {
+    fn get_fingerprint(&self) -> Fingerprint {
+        let law = self.keys.get_deployed_law().map_or(self.fingerprint.law, |hash| hash.0.to_le_bytes());
+        Fingerprint { law, ..self.fingerprint }
+    }
+
     /// Encodes `message` once, and queues it with the MAC of each receiver.
     pub fn send_message(
         &self,
@@ -71,10 +102,10 @@ impl Codec {
         outbox: &mut Outbox,
     ) {
         let (aircraft, sender) = (self.keys.get_aircraft(), self.keys.get_process());
-        let header = Header { version: WIRE_VERSION, aircraft, sender, fingerprint: self.fingerprint, sent_ns };
+        let header = Header { version: WIRE_VERSION, aircraft, sender, fingerprint: self.get_fingerprint(), sent_ns };
 
         let body_start = outbox.bytes.len();
-        outbox.bytes = postcard::to_extend(&(header, message), std::mem::take(&mut outbox.bytes))
+        postcard::serialize_with_flavor(&(header, message), Appender(&mut outbox.bytes))
             .expect("encoding to a vector can't fail");
         let body = body_start..outbox.bytes.len();
         for (index, receiver) in receivers.into_iter().filter(|&receiver| receiver != sender).enumerate() {
@@ -101,13 +132,12 @@ impl Codec {
             return Err(Rejection::Misaddressed);
         }
         // A first byte of 128 or more would make the MAC double as a relayable tag.
-        if header.version >= 128 || !self.keys.compute_mac(peer, body).matches(&Tag(*tag)) {
+        if header.version >= 128 || !self.keys.verify_mac(peer, body, &Tag(*tag)) {
             return Err(Rejection::InvalidMac);
         }
         let differences = [
             (header.version != WIRE_VERSION, "wire version"),
-            (header.fingerprint.law != self.fingerprint.law, "control law"),
-            (header.fingerprint.build != self.fingerprint.build, "build"),
+            (header.fingerprint.law != self.get_fingerprint().law, "control law"),
             (header.fingerprint.configuration != self.fingerprint.configuration, "configuration"),
         ];
         if let Some((_, part)) = differences.into_iter().find(|&(differs, _)| differs) {
@@ -123,8 +153,8 @@ pub fn decode_unauthenticated(datagram: &[u8]) -> Option<(Header, Message)> {
     postcard::from_bytes(datagram).ok()
 }
 
-/// Records, once for each peer, that it runs another build, law or configuration.
-pub(crate) fn record_mismatch(rejection: Rejection, mismatched_peers: &mut ProcessSet, outbox: &mut Outbox) {
+/// Records, once for each peer, that it runs another wire version, law or configuration.
+pub fn record_mismatch(rejection: Rejection, mismatched_peers: &mut ProcessSet, outbox: &mut Outbox) {
     if let Rejection::Mismatch { peer, .. } = rejection
         && mismatched_peers.insert_process(peer)
     {

@@ -1,4 +1,4 @@
-//! The commands that the gateway has given up while a signed version of them is still valid.
+//! The commands that the gateway has rejected while a signed version of them is still valid.
 
 use std::collections::BTreeSet;
 

@@ -54,6 +54,8 @@ pub struct Session {
     pub clock: ClockId,
     /// Aligned time minus host time, as of the last block that was followed.
     pub offset_ns: i64,
+    /// Frame time steps in the record, and the session is too short to show which of the frame times it followed.
+    pub is_ambiguous: bool,
     /// The aligned time of the last drain.
     end_ns: i64,
     frame_periods: Vec<Period>,
@@ -65,6 +67,10 @@ pub struct Session {
 }
 
 impl Session {
+    pub fn get_start_unix_ns(&self) -> i64 {
+        self.wall_period.start_ns
+    }
+
     /// Starts at the session's first frame time, or without one at its wall time.
     fn from_headers(clock: ClockId, headers: &[BlockHeader]) -> Self {
         let (first, last) = (headers[0], headers[headers.len() - 1]);
@@ -99,6 +105,7 @@ impl Session {
         Self {
             clock,
             offset_ns,
+            is_ambiguous: false,
             end_ns,
             frame_periods,
             wall_period,
@@ -141,6 +148,14 @@ impl Session {
         self.clock.host == later.clock.host
             && last.end_ns <= first.start_ns
             && last.wall_offset_ns.abs_diff(first.wall_offset_ns) < MAX_ERROR_NS
+    }
+
+    /// Returns whether `later` soon follows on the same boot, and one of the two is short. Successive cold starts can
+    /// repeat all of a short session's frame times, so its host's clock is the better evidence.
+    fn is_quick_restart(&self, later: &Self) -> bool {
+        let downtime_ns = later.first_header.start_ns.saturating_sub(self.last_header.end_ns);
+        let length_ns = self.wall_period.get_length_ns().min(later.wall_period.get_length_ns());
+        self.is_on_same_boot(later) && downtime_ns.max(length_ns) < MAX_PROVISIONAL_NS
     }
 
     /// Returns how far `later`, of the same boot, must move to continue this session's offset.
@@ -211,12 +226,17 @@ type PeriodIndex = (usize, usize);
 
 /// Aligns `sessions`, in which each host's are consecutive and oldest first.
 pub fn align_sessions(sessions: &mut [Session]) {
-    sessions.iter_mut().enumerate().for_each(|(index, session)| session.group_index = index);
+    let has_step = sessions.iter().any(|session| session.frame_periods.len() > 1);
+    for (index, session) in sessions.iter_mut().enumerate() {
+        session.group_index = index;
+        session.is_ambiguous = has_step && session.wall_period.get_length_ns() < MAX_PROVISIONAL_NS;
+    }
     let overlaps = list_overlaps(sessions);
     let is_provisional = |index| get_period(sessions, index).is_provisional;
     let lasting_count = overlaps.partition_point(|&(first, second)| !is_provisional(first) && !is_provisional(second));
+    join_groups_of_one_boot(sessions, Session::is_quick_restart);
     join_overlapping_groups(sessions, &overlaps[..lasting_count]);
-    join_groups_of_one_boot(sessions);
+    join_groups_of_one_boot(sessions, Session::is_on_same_boot);
     join_overlapping_groups(sessions, &overlaps[lasting_count..]);
     join_successive_groups(sessions);
     join_remaining_groups(sessions);
@@ -312,9 +332,9 @@ fn contradicts_host_clock(sessions: &[Session], fixed: usize, moved: usize, dist
 }
 
 /// Two sessions of one boot are as far apart as their host's clock says. The shortest downtimes have the least drift.
-fn join_groups_of_one_boot(sessions: &mut [Session]) {
+fn join_groups_of_one_boot(sessions: &mut [Session], is_pair: fn(&Session, &Session) -> bool) {
     let mut indexes: Vec<_> =
-        (1..sessions.len()).filter(|&index| sessions[index - 1].is_on_same_boot(&sessions[index])).collect();
+        (1..sessions.len()).filter(|&index| is_pair(&sessions[index - 1], &sessions[index])).collect();
     indexes
         .sort_by_key(|&index| sessions[index].first_header.start_ns.abs_diff(sessions[index - 1].last_header.end_ns));
     for index in indexes {
@@ -429,6 +449,26 @@ mod tests {
     }
 
     #[test]
+    fn only_a_short_session_in_a_record_with_a_step_is_ambiguous() {
+        let list_ambiguities = |step_s: i64| {
+            let create_session = |host, times_s: std::ops::Range<i64>| {
+                let create_header = |time_s: i64| BlockHeader {
+                    start_ns: time_s * SECOND_NS,
+                    end_ns: (time_s + 1) * SECOND_NS,
+                    frame_offset_ns: Some(if time_s < 10 { 0 } else { step_s * SECOND_NS }),
+                    ..<_>::default()
+                };
+                Session::from_headers(ClockId { host, ..<_>::default() }, &Vec::from_iter(times_s.map(create_header)))
+            };
+            let mut sessions = [create_session(0, 0..20), create_session(1, 5..8)];
+            align_sessions(&mut sessions);
+            sessions.map(|session| session.is_ambiguous)
+        };
+        assert_eq!(list_ambiguities(0), [false, false]);
+        assert_eq!(list_ambiguities(-5), [false, true]);
+    }
+
+    #[test]
     fn short_session_is_aligned_by_the_frame_time_that_it_adopted() {
         let steady: &[&[Blocks]] = &[&[(0..30, Some(0))]];
         for provisional_end_s in [12, 13] {
@@ -445,6 +485,14 @@ mod tests {
         for lead_s in [-2, 5] {
             assert_aligned(&[steady, &[&[(0..5, Some(0))], &[(10..12, Some(lead_s))], &[(20..30, Some(0))]]], false);
         }
+    }
+
+    /// The first host's second session overlaps the second host's third for longer than its second.
+    #[test]
+    fn short_sessions_that_repeat_frame_times_keep_the_distance_of_their_host_s_clock() {
+        let first: &[&[Blocks]] = &[&[(-20..3, Some(0))], &[(4..8, Some(HOUR_S))], &[(10..12, Some(HOUR_S - 5))]];
+        let second: &[&[Blocks]] = &[&[(-20..3, Some(0))], &[(5..7, Some(HOUR_S))], &[(9..13, Some(HOUR_S - 5))]];
+        assert_aligned(&[first, second], false);
     }
 
     #[test]

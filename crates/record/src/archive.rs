@@ -56,7 +56,9 @@ pub(crate) fn archive_record(directory: &Path) -> Result<PathBuf, RecordError> {
         }
     }
     let (staging, earlier) = (inner_archive.join(STAGING_NAME), inner_archive.join(name));
-    move_entries(&list_record_entries(directory)?, &get_record_directory(&staging))
+    let mut entries = list_record_entries(directory)?;
+    entries.extend(Some(record_directory.join(crate::mirror::NAME_FILE)).filter(|path| path.exists()));
+    move_entries(&entries, &get_record_directory(&staging))
         .and_then(|()| fs::rename(&staging, &earlier))
         .map_err(RecordError::from_io(&earlier))?;
     Ok(earlier)

@@ -1,27 +1,23 @@
 //! What an operator can command, and the states that a command passes through.
 
 use std::fmt;
-use std::hash::{Hash, Hasher};
-use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use gerrow_law::Setpoints;
-use serde::{Deserialize, Serialize};
+use gerrow_law::definition::InvalidArgument;
+use gerrow_law::{Argument, Digest, SettingWords, TableContent};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_json::Value;
 
-use crate::Process;
+use crate::CommandAction;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum InvalidCommand {
     #[error("id has {0} bytes; expected 1 to 64")]
     IdLength(usize),
-    #[error("unknown action `{0}`; expected one of {names}", names = CommandAction::ALL.map(CommandAction::get_name).join(", "))]
+    #[error("unknown action `{0}`; expected one of {names}", names = Vec::from_iter(CommandAction::iter_all().map(CommandAction::get_name)).join(", "))]
     UnknownAction(String),
-    #[error("action {0} needs a value")]
-    MissingValue(CommandAction),
-    #[error("action {0} takes no value")]
-    UnexpectedValue(CommandAction),
-    #[error("value {value} of {action} is outside {} to {}", range.start(), range.end())]
-    OutOfRange { action: CommandAction, value: f32, range: RangeInclusive<f32> },
+    #[error(transparent)]
+    Argument(#[from] InvalidArgument),
 }
 
 /// The client's name for a command: text of 1 to 64 bytes.
@@ -57,127 +53,67 @@ impl fmt::Display for CommandId {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum CommandAction {
-    SetAltitude,
-    SetHeading,
-    SetAirspeed,
-    ReleaseCargo,
-    RestartEngine,
-    CutFuelValve,
-}
-
-impl CommandAction {
-    pub const SETPOINTS: [Self; 3] = [Self::SetAltitude, Self::SetHeading, Self::SetAirspeed];
-    pub const NON_REPEATABLE: [Self; 3] = [Self::ReleaseCargo, Self::RestartEngine, Self::CutFuelValve];
-    pub const ALL: [Self; 6] = [
-        Self::SetAltitude,
-        Self::SetHeading,
-        Self::SetAirspeed,
-        Self::ReleaseCargo,
-        Self::RestartEngine,
-        Self::CutFuelValve,
-    ];
-
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::SetAltitude => "set-altitude",
-            Self::SetHeading => "set-heading",
-            Self::SetAirspeed => "set-airspeed",
-            Self::ReleaseCargo => "release-cargo",
-            Self::RestartEngine => "restart-engine",
-            Self::CutFuelValve => "cut-fuel-valve",
-        }
-    }
-
-    pub fn get_actuator(self) -> Process {
-        match self {
-            Self::SetAltitude | Self::SetHeading | Self::SetAirspeed => Process::SURFACES,
-            Self::ReleaseCargo => Process::CARGO,
-            Self::RestartEngine => Process::ENGINE,
-            Self::CutFuelValve => Process::FUEL,
-        }
-    }
-
-    /// Returns the action's index in [`Self::SETPOINTS`], or `None` for a non-repeatable action.
-    pub fn get_setpoint_index(self) -> Option<usize> {
-        Self::SETPOINTS.iter().position(|&action| action == self)
-    }
-
-    /// Returns the values that a setpoint action accepts, or `None` for a non-repeatable action.
-    pub fn get_value_range(self) -> Option<RangeInclusive<f32>> {
-        match self {
-            Self::SetAltitude => Some(0.0..=15_000.0),
-            Self::SetHeading => Some(0.0..=360.0),
-            Self::SetAirspeed => Some(30.0..=300.0),
-            Self::ReleaseCargo | Self::RestartEngine | Self::CutFuelValve => None,
-        }
-    }
-}
-
-impl FromStr for CommandAction {
-    type Err = InvalidCommand;
-
-    fn from_str(name: &str) -> Result<Self, InvalidCommand> {
-        let action = Self::ALL.into_iter().find(|action| action.get_name().eq_ignore_ascii_case(name));
-        action.ok_or_else(|| InvalidCommand::UnknownAction(name.to_owned()))
-    }
-}
-
-impl fmt::Display for CommandAction {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.get_name())
-    }
-}
-
-/// What a client asked for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What a client asked for. Text formats hold its value as the API does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CommandSpec {
     pub id: CommandId,
     pub action: CommandAction,
-    pub value: Option<f32>,
+    pub value: Argument,
 }
 
 impl CommandSpec {
-    /// Checks that `value` is present exactly for a setpoint action, and within its range.
+    /// Checks `value` against the action's declaration.
     pub fn validate_value(&self) -> Result<(), InvalidCommand> {
-        let action = self.action;
-        match (action.get_value_range(), self.value) {
-            (None, None) => Ok(()),
-            (None, Some(_)) => Err(InvalidCommand::UnexpectedValue(action)),
-            (Some(_), None) => Err(InvalidCommand::MissingValue(action)),
-            (Some(range), Some(value)) if range.contains(&value) => Ok(()),
-            (Some(range), Some(value)) => Err(InvalidCommand::OutOfRange { action, value, range }),
-        }
+        Ok(self.action.get_definition().validate_argument(&self.value)?)
     }
 
-    /// Changes the setpoint that this command names, if any.
-    pub fn apply_to(&self, setpoints: &mut Setpoints) {
-        match (self.action, self.value) {
-            (CommandAction::SetAltitude, Some(value)) => setpoints.altitude_m = value,
-            (CommandAction::SetHeading, Some(value)) => setpoints.heading_deg = value,
-            (CommandAction::SetAirspeed, Some(value)) => setpoints.airspeed_m_s = value,
-            _ => {}
-        }
+    pub fn format_value(&self) -> Value {
+        self.action.get_definition().format_argument(&self.value)
     }
 
-    fn get_key(&self) -> (&CommandId, CommandAction, Option<u32>) {
-        (&self.id, self.action, self.value.map(f32::to_bits))
+    /// Returns the digest of the rows that this command activates, if it has any.
+    pub fn get_table_digest(&self) -> Option<Digest> {
+        self.value
+            .get_digest()
+            .filter(|digest| self.action.get_definition().is_table() && TableContent::has_rows(digest))
+    }
+
+    /// Changes the setting that this command names, if any.
+    pub fn apply_to(&self, settings: &mut SettingWords) {
+        if let Some(index) = self.action.get_setpoint_index() {
+            settings.set_value(index, &self.value);
+        }
     }
 }
 
-impl PartialEq for CommandSpec {
-    fn eq(&self, other: &Self) -> bool {
-        self.get_key() == other.get_key()
+#[derive(Serialize, Deserialize)]
+struct EncodedSpec<Id, V> {
+    id: Id,
+    action: CommandAction,
+    value: V,
+}
+
+impl Serialize for CommandSpec {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (id, action) = (&self.id, self.action);
+        match serializer.is_human_readable() {
+            true => EncodedSpec { id, action, value: self.format_value() }.serialize(serializer),
+            false => EncodedSpec { id, action, value: &self.value }.serialize(serializer),
+        }
     }
 }
 
-impl Eq for CommandSpec {}
-
-impl Hash for CommandSpec {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.get_key().hash(hasher);
+impl<'de> Deserialize<'de> for CommandSpec {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return EncodedSpec::deserialize(deserializer).map(|EncodedSpec { id, action, value }| Self {
+                id,
+                action,
+                value,
+            });
+        }
+        let EncodedSpec { id, action, value } = EncodedSpec::<_, Value>::deserialize(deserializer)?;
+        Ok(Self { id, action, value: action.get_definition().parse_argument(&value).map_err(de::Error::custom)? })
     }
 }
 

@@ -1,10 +1,12 @@
 //! An entry is the postcard encoding of `(time_ns, Event)`. Entries delimit themselves, so they are concatenated.
 
-use gerrow_law::{SensorFlags, Values};
+use gerrow_law::{Samples, SensorFlags, Values};
 
-use crate::{Digest, Event, Frame};
+use crate::recorded_command::RecordedSpec;
+use crate::{Digest, Event, Frame, Inputs};
 
-/// The stored index of [`Event::Applied`].
+/// The stored indexes of [`Event::Vote`] and [`Event::Applied`].
+const VOTE_VARIANT: u32 = 4;
 const APPLIED_VARIANT: u32 = 13;
 
 /// Appends one entry to `bytes`.
@@ -24,12 +26,21 @@ pub(crate) fn peek_time_ns(bytes: &[u8]) -> Option<i64> {
     postcard::take_from_bytes(bytes).ok().map(|(time_ns, _)| time_ns)
 }
 
-/// Appends the entries of a version 1 block to `migrated`. Only `Applied` differs: it had three sensor flags.
-pub(crate) fn migrate_entries(mut bytes: &[u8], migrated: &mut Vec<u8>) -> Option<()> {
+/// Appends the entries of a block of an earlier `version` to `migrated`. `Vote` had no `version` or `retained`,
+/// and in version 1 `Applied` had three sensor flags.
+pub(crate) fn migrate_entries(version: u8, mut bytes: &[u8], migrated: &mut Vec<u8>) -> Option<()> {
+    type Vote = (Frame, u8, Digest, Digest, (Samples, Option<RecordedSpec>, bool), Values);
     type Applied = (Frame, Digest, Digest, Values, u8, u32, [u8; 3]);
     while !bytes.is_empty() {
         let ((time_ns, variant), fields) = postcard::take_from_bytes::<(i64, u32)>(bytes).ok()?;
-        let event = if variant == APPLIED_VARIANT {
+        let event = if variant == VOTE_VARIANT {
+            let ((frame, round, digest, parent, (samples, command, reset), output), rest) =
+                postcard::take_from_bytes::<Vote>(fields).ok()?;
+            bytes = rest;
+            let inputs =
+                Inputs { samples, command: command.map(|spec| spec.0), reset, retained: None, lost_table_mask: 0 };
+            Event::Vote { frame, round, digest, parent, inputs, output, version: None }
+        } else if variant == APPLIED_VARIANT && version == 1 {
             let (applied, rest) = postcard::take_from_bytes::<Applied>(fields).ok()?;
             let (frame, digest, parent, output, controller, offset_us, [used, invalid, frozen]) = applied;
             let sensor_flags = SensorFlags { used, invalid, frozen, ..<_>::default() };

@@ -2,10 +2,10 @@
 
 use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 use gerrow_law::surface::{Epoch, EpochCause, Summary, SurfaceChange};
-use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
+use gerrow_law::{RetainedState, Samples, SensorFlags, SettingWords, ShortValues, TableContent, Values};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandAction, CommandId, CommandSpec, CommandState, Digest, Frame, Process, Sequence};
+use crate::{CommandAction, CommandId, CommandSpec, CommandState, Digest, Frame, Process, Sequence, recorded_command};
 
 /// The inputs of a voted record.
 ///
@@ -15,8 +15,13 @@ use crate::{CommandAction, CommandId, CommandSpec, CommandState, Digest, Frame, 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inputs {
     pub samples: Samples,
+    #[serde(with = "recorded_command::optional_spec")]
     pub command: Option<CommandSpec>,
     pub reset: bool,
+    /// For a reset: the parent's retained state, if it has any.
+    pub retained: Option<Box<RetainedState>>,
+    /// For a reset: bit N is set if setting N is a table whose rows the aircraft has lost.
+    pub lost_table_mask: u8,
 }
 
 /// Why `actuator:surfaces` refused a record.
@@ -125,11 +130,11 @@ pub struct FaultEvent {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(clippy::large_enum_variant, reason = "a boxed vote would allocate in the frame path")]
+#[expect(clippy::large_enum_variant, reason = "a box would allocate in every frame")]
 pub enum Event {
     /// Every process, at each start.
     Started { pid: u32 },
-    /// The recorder dropped events of this process.
+    /// The recorder dropped events of this process. The supervisor writes 0, since the process counts them later.
     Gap { event_count: u64 },
     /// Every bus process, when its frame clock is first set and at each correction. `frame_time_ns` is the clock's
     /// reading at the event's time.
@@ -137,9 +142,19 @@ pub enum Event {
     /// A sensor.
     Sample { frame: Frame, values: Values },
     /// A channel, once for each distinct record. `round` counts its earlier votes in the frame.
-    Vote { frame: Frame, round: u8, digest: Digest, parent: Digest, inputs: Inputs, output: Values },
+    Vote {
+        frame: Frame,
+        round: u8,
+        digest: Digest,
+        parent: Digest,
+        inputs: Inputs,
+        output: Values,
+        /// For a reset or a setpoint, from format version 5 on: a hash of the epoch and of the command as it was signed.
+        /// `digest` covers both, and `inputs` has neither.
+        version: Option<u32>,
+    },
     /// A channel, once a minute: the law state after the record `digest`, from which a truncated record is replayed.
-    Checkpoint { frame: Frame, digest: Digest, output: Values, setpoints: Setpoints, state: Vec<u8> },
+    Checkpoint { frame: Frame, digest: Digest, output: Values, setpoints: SettingWords, state: Vec<u8> },
     /// A channel, in each frame in which it votes for the command.
     Bound { id: CommandId, frame: Frame },
     /// A channel whose law returned an error.
@@ -169,7 +184,7 @@ pub enum Event {
     /// `actuator:surfaces`: `frame` is the first frame in, or out of, the safe state.
     SafeState { frame: Frame, entered: bool },
     /// A lane, after `HistoryJoined`: the record from which it continues, unless that is the genesis.
-    Recovered { frame: Frame, digest: Digest, output: Values, setpoints: Setpoints },
+    Recovered { frame: Frame, digest: Digest, output: Values, setpoints: SettingWords },
     /// `actuator:surfaces`, once for each frame and reason.
     RecordRefused { frame: Frame, controller: u8, reason: Refusal },
     /// An actuator.
@@ -177,9 +192,18 @@ pub enum Event {
     /// An actuator that refused a repeated delivery.
     DuplicateSuppressed { id: CommandId, frame: Frame },
     /// The gateway, when it signs a command: a client's, or its own that restores a setpoint.
-    Signed { spec: CommandSpec, sequence: Sequence, expiry: Frame },
+    Signed {
+        #[serde(with = "recorded_command::spec")]
+        spec: CommandSpec,
+        sequence: Sequence,
+        expiry: Frame,
+    },
     /// The client. `position` counts its aircraft's accepted submissions; a resubmission repeats it.
-    Submitted { spec: CommandSpec, position: u64 },
+    Submitted {
+        #[serde(with = "recorded_command::spec")]
+        spec: CommandSpec,
+        position: u64,
+    },
     /// The client. `frame` is the bound frame.
     Acknowledged { id: CommandId, frame: Frame },
     /// The client, on learning the state `refused`, `lost` or `unknown`.
@@ -191,7 +215,7 @@ pub enum Event {
     Stall { duration_us: u64 },
     /// The runner: the scenario's measured interval covers `frame_count` frames from `first_frame`.
     Window { first_frame: Frame, frame_count: u64 },
-    /// Any bus process, once for each peer that runs another build, law or configuration.
+    /// Any bus process, once for each peer that runs another wire version, law or configuration.
     PeerRefused { peer: Process, reason: String },
     /// Any bus process.
     Note { frame: Frame, note: Note },
@@ -212,7 +236,14 @@ pub enum Event {
     /// The airframe: `frame` is the first frame in which the surface is at the safe output, or follows the lanes.
     SafeOutput { frame: Frame, entered: bool },
     /// The airframe: a discrete device starts a command's effect, in `frame` by the clock of its actuator.
-    Effect { id: CommandId, action: CommandAction, sequence: Sequence, frame: Frame, bound_frame: Frame },
+    Effect {
+        id: CommandId,
+        #[serde(with = "recorded_command::action")]
+        action: CommandAction,
+        sequence: Sequence,
+        frame: Frame,
+        bound_frame: Frame,
+    },
     /// The airframe: the effect that started last did not occur.
     EffectFailed { sequence: Sequence },
     /// A lane, once a boot and at each change: its later outputs are of the history that began in frame `history`.
@@ -221,13 +252,26 @@ pub enum Event {
     SurfaceMoved { frame: Frame, digest: Digest, epoch: Epoch },
     /// The airframe: the surface holds the safe output until a descendant of a reset on the record `digest` moves it.
     /// Without such a record, `frame` is 0, `digest` is [`Digest::GENESIS`] and `setpoints` is `None`.
-    EpochBegan { epoch: Epoch, cause: EpochCause, frame: Frame, digest: Digest, setpoints: Option<Setpoints> },
+    EpochBegan { epoch: Epoch, cause: EpochCause, frame: Frame, digest: Digest, setpoints: Option<SettingWords> },
     /// A lane, when a report gives it a new fencing token. `frame` is that of the surface's last output, or 0.
     Fenced { fencing_token: u64, epoch: Epoch, frame: Frame },
     /// The airframe, before it confirms an effect that an earlier boot started. A kill can precede that boot's `Effect`.
     EffectInherited { sequence: Sequence, frame: Frame, bound_frame: Frame },
     /// The airframe: its process stops in order, so its timers end here.
     Stopped { pid: u32 },
+    /// A lane, after each `Applied`, if the law declares telemetry, retained state or held outputs.
+    Telemetry { frame: Frame, telemetry: ShortValues, retained: RetainedState },
+    /// Each supervisor of the aircraft, when it installs a configuration that puts `subject` on `host`, and again at its
+    /// start and each minute. The highest `slot_version` is current.
+    Moved { subject: Process, host: u32, slot_version: u64 },
+    /// A lane that runs a deployed release, after `Started`, and its supervisor each minute: the outputs of `subject` are
+    /// those of this law, and not of the manifest's.
+    LawDeployed { subject: Process, law_hash: crate::LawHash },
+    /// The supervisor of `subject`, which stops it while its host is overloaded.
+    Suspended { subject: Process, phase: FaultPhase },
+    /// A channel, before its first vote with these rows in a boot, in an epoch, and in a checkpoint's interval.
+    /// The gateway, when it refuses a command for a conflict that may be with these rows.
+    Table { action: CommandAction, content: TableContent },
 }
 
 impl Event {

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 /// The version of the manifest, the blocks and the entries.
-pub const FORMAT_VERSION: u8 = 4;
+pub const FORMAT_VERSION: u8 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecordError {
@@ -57,13 +57,15 @@ pub(crate) enum SeriesFile {
     Expired,
     /// The latest block of the session that starts with this segment could not be written.
     WriteFailed,
+    /// Only in an archive: this segment or the next has an incident, so it is never deleted.
+    Incident,
 }
 
 impl SeriesFile {
     pub const ALL: [Self; 3] = [Self::Segment, Self::Expired, Self::WriteFailed];
 
     fn get_suffix(self) -> &'static str {
-        [".segment", ".expired", ".write-failed"][self as usize]
+        [".segment", ".expired", ".write-failed", ".incident"][self as usize]
     }
 }
 

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use gerrow_law::LawDescription;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{archive_record, is_move_incomplete, list_earlier_records, list_record_entries};
 use crate::layout::{SeriesDirectory, list_recorded_aircraft};
-use crate::{FORMAT_VERSION, Process, RecordError, Topology, get_record_directory};
+use crate::{FORMAT_VERSION, Process, RecordError, TailNumbers, Topology, get_record_directory};
 
 /// Two copies, because no segment can be checked without one.
 const FILE_NAMES: [&str; 2] = ["manifest.json", "manifest.copy.json"];
@@ -35,6 +36,8 @@ pub struct LinkQuality {
     pub corrupt: f64,
     pub delay_ms: f64,
     pub jitter_ms: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate_kbit_s: Option<f64>,
 }
 
 /// What decides whether the three timing clauses apply.
@@ -96,7 +99,18 @@ pub struct Manifest {
     /// By aircraft, the first segment of the host's latest run, if that continued a record. From version 4 on.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sessions: BTreeMap<u32, u64>,
+    /// The aircraft whose last session on this host ended in a crash of an earlier run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub interrupted_aircraft: Vec<u32>,
+    /// The host's latest starts after a crash. That may have lost all events of an aircraft that had just come to the host.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restart_times_unix_ns: Vec<i64>,
+    /// As in the host's fleet file at its latest start.
+    #[serde(default, skip_serializing_if = "TailNumbers::is_empty")]
+    pub tail_numbers: TailNumbers,
 }
+
+const MAX_RESTART_TIME_COUNT: usize = 64;
 
 impl Manifest {
     /// Returns the manifest of a flight on one host, with no scenario, that has not ended.
@@ -104,6 +118,7 @@ impl Manifest {
         Self {
             version: FORMAT_VERSION,
             kind,
+            tail_numbers: TailNumbers::default(),
             law,
             aircraft_count,
             host_index: 0,
@@ -123,6 +138,8 @@ impl Manifest {
             has_predecessor: false,
             has_user_drivers: false,
             sessions: BTreeMap::new(),
+            interrupted_aircraft: Vec::new(),
+            restart_times_unix_ns: Vec::new(),
         }
     }
 
@@ -200,6 +217,11 @@ impl Manifest {
                         let find_session =
                             |aircraft| (aircraft, SeriesDirectory::new(directory, aircraft).find_next_session());
                         self.sessions = list_recorded_aircraft(directory)?.into_iter().map(find_session).collect();
+                        self.interrupted_aircraft = previous.list_interrupted_aircraft(&self.sessions);
+                        let now_ns = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64);
+                        let restart_ns = previous.dropped_block_count.is_none().then_some(now_ns);
+                        let times_ns = restart_ns.into_iter().chain(previous.restart_times_unix_ns);
+                        self.restart_times_unix_ns = times_ns.take(MAX_RESTART_TIME_COUNT).collect();
                         self.has_predecessor = previous.has_predecessor;
                         return error.into_iter().filter_map(|error| keep_damaged_file(&error).transpose()).collect();
                     }
@@ -209,6 +231,15 @@ impl Manifest {
         let earlier = archive_record(directory)?;
         (self.has_predecessor, self.sessions) = (true, BTreeMap::new());
         Ok(vec![format!("starting a new flight record ({reason}); the previous one is kept in {}", earlier.display())])
+    }
+
+    /// Returns the aircraft whose last session has ended in a crash, given each one's `next_sessions` after this run.
+    fn list_interrupted_aircraft(&self, next_sessions: &BTreeMap<u32, u64>) -> Vec<u32> {
+        let is_interrupted = |(aircraft, next_session): &(&u32, &u64)| {
+            let has_crashed = self.dropped_block_count.is_none() && self.sessions.get(aircraft) != Some(next_session);
+            has_crashed || self.interrupted_aircraft.contains(aircraft)
+        };
+        next_sessions.iter().filter(is_interrupted).map(|(&aircraft, _)| aircraft).collect()
     }
 
     /// Replaces the manifest of the output or data directory `directory` atomically.
@@ -264,7 +295,8 @@ impl Manifest {
         }
         let manifest: Self = serde_json::from_str(text).map_err(|error| error.to_string())?;
         let Self { host_index, host_count, .. } = manifest;
-        if host_index >= host_count {
+        // A host that was added in flight has an index beyond those of the base layout.
+        if host_index >= host_count && manifest.kind != FlightKind::Up {
             return Err(format!("host_index is {host_index}; expected less than host_count {host_count}"));
         }
         Ok(manifest)

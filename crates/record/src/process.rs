@@ -3,9 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
+use gerrow_law::definition::get_definition;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const NAMES: [&str; 23] = [
+use crate::Topology;
+
+/// The installed definition renames the discrete actuators that it has.
+const NAMES: [&str; 25] = [
     "channel:0",
     "channel:1",
     "channel:2",
@@ -15,9 +19,9 @@ const NAMES: [&str; 23] = [
     "sensor:1",
     "sensor:2",
     "actuator:surfaces",
-    "actuator:cargo",
-    "actuator:engine",
-    "actuator:fuel",
+    "actuator:spare:0",
+    "actuator:spare:1",
+    "actuator:spare:2",
     "gateway",
     "actuator:surfaces",
     "actuator:surfaces",
@@ -29,11 +33,13 @@ const NAMES: [&str; 23] = [
     "device:0",
     "device:1",
     "device:2",
+    "relay:0",
+    "relay:1",
 ];
 
 /// The number that binary formats hold, by index. A new process gets the next free one.
 const STORED_CODES: [u8; NAMES.len()] =
-    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 18, 19, 13, 14, 15, 16, 17, 20, 21, 22];
+    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 18, 19, 13, 14, 15, 16, 17, 20, 21, 22, 23, 24];
 
 /// The labels that tell the lanes apart, which share the name `actuator:surfaces`.
 const LANE_LABELS: [&str; 3] = ["lane:0", "lane:1", "lane:2"];
@@ -50,10 +56,10 @@ pub enum Role {
     Sensor(usize),
     /// A lane; see [`Process::get_lane`].
     Surfaces,
-    /// `cargo`, `engine` or `fuel`.
+    /// One of the declared actuators, such as `cargo`.
     DiscreteActuator,
     Gateway,
-    /// The airframe, a device, the client, the runner, the stall probe or the relay.
+    /// The airframe, a device, the client, the runner, the stall probe or a relay.
     OffBus,
 }
 
@@ -66,6 +72,7 @@ impl Process {
     pub const SURFACES: Self = Self(8);
     /// An aircraft has the first, or all three; see [`Topology`](crate::Topology).
     pub const LANES: [Self; 3] = [Self::SURFACES, Self(13), Self(14)];
+    /// The discrete actuators, by their names in the reference declaration.
     pub const CARGO: Self = Self(9);
     pub const ENGINE: Self = Self(10);
     pub const FUEL: Self = Self(11);
@@ -75,9 +82,10 @@ impl Process {
     pub const CLIENT: Self = Self(16);
     pub const RUNNER: Self = Self(17);
     pub const PROBE: Self = Self(18);
-    pub const RELAY: Self = Self(19);
     /// The device of each lane, on that lane's host.
     pub const DEVICES: [Self; 3] = [Self(20), Self(21), Self(22)];
+    /// The ends of the ground link, each on the host of the controller with its index.
+    pub const RELAYS: [Self; 2] = [Self(23), Self(24)];
 
     /// The onboard processes and the gateway have the indexes below this.
     pub const PEER_COUNT: usize = 15;
@@ -92,7 +100,8 @@ impl Process {
     }
 
     pub fn get_name(self) -> &'static str {
-        NAMES[self.get_index()]
+        let index = Self::ACTUATORS.iter().position(|&actuator| actuator == self && self != Self::SURFACES);
+        index.and_then(|index| get_definition().actuators.get(index)).map_or(NAMES[self.get_index()], String::as_str)
     }
 
     /// Returns the name, or for the second and the third lane a label that no other process has.
@@ -130,14 +139,14 @@ impl Process {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("unknown process name `{0}`; expected one of {names}", names = [&NAMES[..=Process::GATEWAY.get_index()], &LANE_LABELS].concat().join(", "))]
+#[error("unknown process name `{0}`; expected one of {names}", names = Vec::from_iter(Topology::ONE_LANE.iter_peers().map(Process::get_name).chain(LANE_LABELS)).join(", "))]
 pub struct UnknownProcess(String);
 
 impl FromStr for Process {
     type Err = UnknownProcess;
 
     fn from_str(name: &str) -> Result<Self, UnknownProcess> {
-        let index = NAMES.iter().position(|known| known.eq_ignore_ascii_case(name));
+        let index = (0..Self::COUNT).find(|&index| Self(index as u8).get_name().eq_ignore_ascii_case(name));
         let lane = LANE_LABELS.iter().position(|known| known.eq_ignore_ascii_case(name));
         index
             .and_then(Self::from_index)

@@ -1,20 +1,23 @@
 //! Reads the record of a flight from the directories of its hosts, one aircraft at a time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use crate::alignment::{Session, align_sessions, list_sessions};
 use crate::archive::list_earlier_records;
 use crate::block::hash_id;
+use crate::host_gaps::{HostGaps, MAX_ARRIVAL_DELAY_NS};
 use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
 use crate::manifest::get_manifest_paths;
 use crate::segments::{Block, BlockReader};
 use crate::series::{SeriesPart, SeriesReader, open_blocks};
-use crate::{CommandId, Event, FaultPhase, FlightKind, Frame, GapCause, Manifest, RecordError, TimedEvent};
+use crate::{CommandId, Event, FaultPhase, FlightKind, Frame, GapCause, Manifest, Process, RecordError, TimedEvent};
 
 /// The interval of one block, to which the start of a flight is known.
 const MAX_START_DELAY_NS: i64 = 1_000_000_000;
+/// Bounds the work that a stray directory's name can cause.
+const MAX_AIRCRAFT_COUNT: u32 = 100_000;
 
 /// One monotonic clock. The `time_ns` of two events are comparable only if their clocks are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +35,8 @@ pub struct RecordedEvent {
     /// The event's time on an axis that all hosts share, to within a few frames. It starts at the frame time, and never
     /// steps.
     pub aligned_ns: i64,
+    /// The host ran too briefly around a step of frame time, so `aligned_ns` can be wrong by that step.
+    pub is_alignment_ambiguous: bool,
     /// The frame time that the event's host followed, to within a few frames.
     pub frame_time_ns: i64,
     pub timed: TimedEvent,
@@ -92,6 +97,11 @@ impl Record {
         Ok(paths)
     }
 
+    /// Returns the aircraft of which `directory` has a series.
+    pub fn list_aircraft(directory: &Path) -> Result<Vec<u32>, RecordError> {
+        Ok(list_recorded_aircraft(directory)?.into_iter().collect())
+    }
+
     /// Returns the first directory's latest manifest.
     pub fn get_manifest(&self) -> &Manifest {
         &self.manifest
@@ -110,9 +120,15 @@ impl Record {
         self.hosts.values().filter_map(|parts| Some(&parts.last()?.manifest))
     }
 
-    /// Returns the size of the largest fleet in any part of the record.
+    /// Returns the size of the largest fleet in any part of the record, with the aircraft that were added in flight.
     pub fn get_aircraft_count(&self) -> u32 {
-        self.hosts.values().flatten().map(|part| part.manifest.aircraft_count).max().unwrap_or(0)
+        let count_aircraft = |part: &Part| {
+            let last = list_recorded_aircraft(&part.directory).into_iter().flatten().max();
+            part.manifest
+                .aircraft_count
+                .max(last.map_or(0, |aircraft| aircraft.saturating_add(1).min(MAX_AIRCRAFT_COUNT)))
+        };
+        self.hosts.values().flatten().map(count_aircraft).max().unwrap_or(0)
     }
 
     pub fn iter_missing_hosts(&self) -> impl Iterator<Item = u32> {
@@ -238,6 +254,7 @@ impl Record {
         let parts = parts.map(|(index, Part { directory, manifest })| SeriesPart {
             index,
             session: manifest.sessions.get(&aircraft).copied().unwrap_or(0),
+            is_interrupted: manifest.interrupted_aircraft.contains(&aircraft),
             directory: SeriesDirectory::new(directory, aircraft),
             manifest,
         });
@@ -300,6 +317,7 @@ impl Record {
                     RecordedEvent {
                         clock: ClockId { host, ..ClockId::default() },
                         aligned_ns: time_ns,
+                        is_alignment_ambiguous: false,
                         frame_time_ns: time_ns,
                         timed: TimedEvent {
                             process,
@@ -312,6 +330,16 @@ impl Record {
         }
         markers.sort_by_key(|marker| marker.aligned_ns);
         markers
+    }
+
+    /// See [`HostGaps::resuming_hosts`].
+    fn list_resuming_hosts(&self, sessions: &[Session]) -> BTreeSet<u32> {
+        let follows_restart = |first: &&Session| {
+            let times_ns = &self.get_manifest_of(first.clock).restart_times_unix_ns;
+            times_ns.iter().any(|time_ns| time_ns.abs_diff(first.get_start_unix_ns()) <= MAX_ARRIVAL_DELAY_NS as u64)
+        };
+        let first_sessions = sessions.chunk_by(|left, right| left.clock.host == right.clock.host).map(|own| &own[0]);
+        first_sessions.filter(follows_restart).map(|first| first.clock.host).collect()
     }
 
     fn read_selection(&self, aircraft: u32, selection_ns: &[RangeInclusive<i64>]) -> AircraftReader<'_> {
@@ -327,23 +355,42 @@ impl Record {
                 }
             }
         }
+        // No manifest places an aircraft that was added in flight. Its moves do, but for the gateway.
+        if aircraft >= self.manifest.aircraft_count {
+            let recorders = (0..self.manifest.aircraft_count).flat_map(|other| self.manifest.iter_recorders(other));
+            let ground = BTreeSet::from_iter(
+                recorders.filter(|(process, _)| [Process::GATEWAY, Process::CLIENT].contains(process)),
+            );
+            for (process, host) in
+                ground.into_iter().filter(|&(_, host)| !self.list_series_parts(aircraft, host).is_empty())
+            {
+                processes.entry(host).or_default().insert(process);
+            }
+        }
         let list_own = |&host: &u32| list_sessions(host, open_blocks(&self.list_series_parts(aircraft, host)));
         let mut sessions: Vec<_> = self.hosts.keys().flat_map(list_own).collect();
         align_sessions(&mut sessions);
+        // A host that got its first process in flight has missed nothing before that.
+        let base_hosts = self.hosts.keys().filter(|host| !processes[host].is_empty());
         let missed_starts_ns: BTreeMap<_, _> =
-            self.hosts.keys().filter_map(|&host| Some((host, self.find_missed_start_ns(host, &sessions)?))).collect();
-        let markers = self.list_retired_host_markers(aircraft, &sessions).into();
-        let series = processes.into_iter().filter_map(|(host, processes)| {
+            base_hosts.filter_map(|&host| Some((host, self.find_missed_start_ns(host, &sessions)?))).collect();
+        let markers = self.list_retired_host_markers(aircraft, &sessions);
+        let resuming_hosts = self.list_resuming_hosts(&sessions);
+        let record_starts_ns = sessions.iter().rev().map(|own| (own.clock.host, own.get_start_ns())).collect();
+        let series = processes.iter().filter_map(|(&host, processes)| {
             let parts = self.list_series_parts(aircraft, host);
             let own = sessions.extract_if(.., |session| session.clock.host == host).collect();
             (!parts.is_empty() || !processes.is_empty()).then(|| {
-                let mut reader = SeriesReader::new(parts, host, Vec::from_iter(processes), selection_ns.to_vec(), own);
+                let mut reader = SeriesReader::new(parts, host, selection_ns.to_vec(), own);
                 reader.missed_start_ns = missed_starts_ns.get(&host).copied();
                 reader
             })
         });
         let series: Vec<_> = series.collect();
-        AircraftReader { heads: vec![None; series.len()], series, markers }
+        let mut gaps = HostGaps::new(processes, record_starts_ns, markers);
+        gaps.resuming_hosts = resuming_hosts;
+        gaps.has_one_record = self.manifest.kind == FlightKind::Sim;
+        AircraftReader { heads: vec![None; series.len()], series, gaps }
     }
 }
 
@@ -351,8 +398,7 @@ impl Record {
 pub struct AircraftReader<'a> {
     series: Vec<SeriesReader<'a>>,
     heads: Vec<Option<RecordedEvent>>,
-    /// The gaps of retired hosts.
-    markers: VecDeque<RecordedEvent>,
+    gaps: HostGaps,
 }
 
 impl AircraftReader<'_> {
@@ -365,14 +411,10 @@ impl AircraftReader<'_> {
     pub fn list_file_errors(&self) -> Vec<String> {
         self.series.iter().flat_map(|series| series.blocks.errors.iter().cloned()).collect()
     }
-}
 
-impl Iterator for AircraftReader<'_> {
-    type Item = RecordedEvent;
-
-    fn next(&mut self) -> Option<RecordedEvent> {
+    fn read_event(&mut self) -> Option<RecordedEvent> {
         if let [only] = self.series.as_mut_slice()
-            && self.markers.is_empty()
+            && !self.gaps.has_markers()
             && self.heads[0].is_none()
         {
             return only.read_event();
@@ -385,6 +427,19 @@ impl Iterator for AircraftReader<'_> {
         let heads = self.heads.iter_mut().filter(|head| head.is_some());
         let head = heads.min_by_key(|head| head.as_ref().map(|event| event.aligned_ns));
         let head_ns = head.as_deref().and_then(Option::as_ref).map_or(i64::MAX, |event| event.aligned_ns);
-        self.markers.pop_front_if(|marker| marker.aligned_ns <= head_ns).or_else(|| head?.take())
+        self.gaps.pop_marker(head_ns).or_else(|| head?.take())
+    }
+}
+
+impl Iterator for AircraftReader<'_> {
+    type Item = RecordedEvent;
+
+    fn next(&mut self) -> Option<RecordedEvent> {
+        loop {
+            let event = self.read_event()?;
+            if let Some(event) = self.gaps.observe_event(event) {
+                return Some(event);
+            }
+        }
     }
 }

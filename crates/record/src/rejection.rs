@@ -22,7 +22,7 @@ pub enum RejectionCause {
     ActuatorDown,
     #[error("its actuator restarted before it could execute")]
     ActuatorRestarted,
-    #[error("its actuator did not respond, and a later command for another actuator was waiting")]
+    #[error("its actuator or that of an earlier command did not respond in time, and a later command was waiting")]
     Overtaken,
     #[error("the gateway restarted before it could execute")]
     GatewayRestarted,
@@ -38,4 +38,8 @@ pub enum RejectionCause {
     AltitudeTooHigh { min_m: u16, max_m: u16 },
     #[error("two channels failed or restarted before they could bind it; the control law may fail on its value")]
     LawFailed,
+    #[error("it conflicts with the aircraft's other settings")]
+    SettingsConflict,
+    #[error("its rows were still on their way, and a later protective command was waiting")]
+    StagingOvertaken,
 }

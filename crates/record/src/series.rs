@@ -10,10 +10,13 @@ use std::ops::RangeInclusive;
 use crate::alignment::Session;
 use crate::block::{BlockHeader, decode_chunk};
 use crate::entry::{migrate_entries, peek_time_ns};
+use crate::host_gaps::WHOLE_HOST;
 use crate::late_blocks::LateBlocks;
 use crate::layout::{SeriesDirectory, SeriesFile};
 use crate::segments::{Block, BlockReader, Segment};
-use crate::{ClockId, Event, FaultPhase, GapCause, Manifest, Process, RecordedEvent, TimedEvent, decode_entry};
+use crate::{
+    ClockId, Event, FORMAT_VERSION, FaultPhase, GapCause, Manifest, Process, RecordedEvent, TimedEvent, decode_entry,
+};
 
 /// One aircraft's share of one of a host's successive records.
 pub struct SeriesPart<'a> {
@@ -21,6 +24,8 @@ pub struct SeriesPart<'a> {
     pub index: usize,
     /// The latest session that the manifest names.
     pub session: u64,
+    /// See [`Manifest::interrupted_aircraft`].
+    pub is_interrupted: bool,
     pub directory: SeriesDirectory,
     pub manifest: &'a Manifest,
 }
@@ -80,8 +85,6 @@ pub struct SeriesReader<'a> {
     pub missed_start_ns: Option<i64>,
     parts: Vec<SeriesPart<'a>>,
     clock: ClockId,
-    /// The processes that this host runs for the aircraft.
-    processes: Vec<Process>,
     /// Only the blocks that overlap these frame times are decoded.
     selection_ns: Vec<RangeInclusive<i64>>,
     previous: Option<BlockHeader>,
@@ -103,7 +106,6 @@ impl<'a> SeriesReader<'a> {
     pub fn new(
         parts: Vec<SeriesPart<'a>>,
         host: u32,
-        processes: Vec<Process>,
         selection_ns: Vec<RangeInclusive<i64>>,
         sessions: VecDeque<Session>,
     ) -> Self {
@@ -115,7 +117,6 @@ impl<'a> SeriesReader<'a> {
             missed_start_ns: None,
             parts,
             clock: ClockId { host, ..<_>::default() },
-            processes,
             previous_segment_index: 0,
             selection_ns,
             previous: None,
@@ -223,6 +224,7 @@ impl<'a> SeriesReader<'a> {
             }
             _ if previous.is_none() && part.find_first_kept(&[]) > 0 => GapCause::SizeBound,
             None => GapCause::HostDown,
+            Some(_) if part.is_interrupted => GapCause::HostDown,
             Some(0) => GapCause::Damaged,
             Some(_) => GapCause::WriteFailed,
         })
@@ -243,7 +245,9 @@ impl<'a> SeriesReader<'a> {
         let is_truncated = fs::metadata(preceding).map_or(0, |file| file.len()) < block.summary.preceding_bytes;
         let is_earlier_record_truncated = self.previous.filter(|_| previous.is_none()).is_some_and(|last| {
             let earlier = self.get_part(self.previous_segment_index);
-            (!last.is_last || last.session < earlier.session) && earlier.manifest.dropped_block_count == Some(0)
+            (!last.is_last || last.session < earlier.session)
+                && earlier.manifest.dropped_block_count == Some(0)
+                && !earlier.is_interrupted
         });
         let number = self.blocks.segments[block.segment_index].number;
         let starts_segment = previous.is_none() || self.previous_segment_index != block.segment_index;
@@ -282,14 +286,11 @@ impl<'a> SeriesReader<'a> {
 
     /// Without `time_ns`, the gap precedes everything.
     fn mark_gap(&mut self, cause: GapCause, phase: FaultPhase, time_ns: Option<i64>) {
-        for index in 0..self.processes.len() {
-            let event = Event::Unrecorded { cause, phase };
-            let mut marker = self.locate_event(self.processes[index], time_ns.unwrap_or(0), event);
-            if time_ns.is_none() {
-                (marker.aligned_ns, marker.frame_time_ns) = (i64::MIN / 4, i64::MIN / 4);
-            }
-            self.markers.push_back(marker);
+        let mut marker = self.locate_event(WHOLE_HOST, time_ns.unwrap_or(0), Event::Unrecorded { cause, phase });
+        if time_ns.is_none() {
+            (marker.aligned_ns, marker.frame_time_ns) = (i64::MIN / 4, i64::MIN / 4);
         }
+        self.markers.push_back(marker);
     }
 
     fn load_block(&mut self, block: &Block) {
@@ -345,8 +346,8 @@ impl<'a> SeriesReader<'a> {
             let queue = &mut self.queues[process.get_index()];
             queue.bytes.drain(..std::mem::take(&mut queue.position));
             match block.version {
-                1 => migrate_entries(entries, &mut queue.bytes)?,
-                _ => queue.bytes.extend_from_slice(entries),
+                FORMAT_VERSION => queue.bytes.extend_from_slice(entries),
+                version => migrate_entries(version, entries, &mut queue.bytes)?,
             }
             self.head_times_ns[process.get_index()] = queue.get_head_time_ns();
         }
@@ -371,6 +372,7 @@ impl<'a> SeriesReader<'a> {
         RecordedEvent {
             clock: self.clock,
             aligned_ns: time_ns.saturating_add(offset_ns),
+            is_alignment_ambiguous: self.session.as_ref().is_some_and(|session| session.is_ambiguous),
             frame_time_ns: time_ns.saturating_add(frame_offset_ns),
             timed: TimedEvent { process, time_ns, event },
         }

@@ -14,7 +14,9 @@ use zstd::bulk::Compressor;
 use crate::archive::list_earlier_records;
 use crate::block::{BlockHeader, BlockSummary, MAX_BLOCK_BYTES, encode_block, encode_chunk, hash_id};
 use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
-use crate::{Event, Process, RecordError, TimedEvent, decode_entry, encode_entry, get_record_directory};
+use crate::{
+    Event, FRAME_NS, Frame, Process, RecordError, TimedEvent, decode_entry, encode_entry, get_record_directory,
+};
 
 pub const DEFAULT_MAX_RECORD_BYTES: u64 = 16 << 30;
 
@@ -178,6 +180,8 @@ impl RecordWriter {
     }
 
     fn store_pending(&mut self, aircraft: u32, now_ns: i64, is_last: bool) {
+        // Moves bring further aircraft.
+        self.max_series_bytes = self.max_series_bytes.min(self.max_bytes / self.series.len().max(1) as u64);
         let Some(series) = self.series.get_mut(&aircraft) else { return };
         if !self.is_suspended {
             series.enforce_size_bound(self.max_series_bytes);
@@ -326,12 +330,21 @@ impl Pending {
         let is_onboard = process.is_onboard() || Process::DEVICES.contains(&process);
         let entry_limit = if is_onboard { PEEKED_ENTRY_COUNT } else { usize::MAX };
         // Each chunk counts once, so that no process sets the block's offset alone.
-        let offset_count = self.frame_offsets_ns.len();
+        let (offset_count, mut last_confirmation) = (self.frame_offsets_ns.len(), None);
         for (time_ns, event) in std::iter::from_fn(|| decode_entry(&mut entries)).take(entry_limit) {
             self.start_ns = Some(self.start_ns.map_or(time_ns, |start_ns| start_ns.min(time_ns)));
             self.summary.id_hashes.extend(event.get_command_id().filter(|_| !is_onboard).map(hash_id));
             if let Event::Window { first_frame, frame_count } = event {
                 self.summary.window = Some((first_frame, frame_count));
+            }
+            // A controller that gets no votes reads a confirmation at any later time, so one counts only in a regular series.
+            if let Event::Confirmed { frame, id: None } = event {
+                let is_predecessor = |(last_frame, last_ns): (Frame, i64)| {
+                    last_frame + 1 == frame && (FRAME_NS / 2..2 * FRAME_NS).contains(&time_ns.saturating_sub(last_ns))
+                };
+                if !last_confirmation.replace((frame, time_ns)).is_some_and(is_predecessor) {
+                    continue;
+                }
             }
             if let Some(frame_time_ns) =
                 estimate_frame_time_ns(&event).filter(|_| self.frame_offsets_ns.len() == offset_count)
@@ -374,7 +387,6 @@ fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Frame;
 
     #[test]
     fn controller_shows_the_frame_time_whether_it_reads_a_confirmation_at_once_or_a_frame_later() {
@@ -386,6 +398,20 @@ mod tests {
             events.iter().for_each(|event| encode_entry(frame.get_start_ns(), event, &mut entries));
             pending.add_chunk(Process::CONTROLLERS[1], &entries);
             assert_eq!(pending.frame_offsets_ns, [0]);
+        }
+    }
+
+    #[test]
+    fn confirmations_show_the_frame_time_only_if_read_in_consecutive_frames() {
+        let cases = [(vec![(7, 8), (8, 9)], vec![0]), (vec![(7, 150)], vec![]), (vec![(7, 150), (8, 150)], vec![])];
+        for (confirmations, expected_offsets_ns) in cases {
+            let (mut pending, mut entries) = (Pending::default(), Vec::new());
+            for &(frame, reading_frame) in &confirmations {
+                let event = Event::Confirmed { frame: Frame(frame), id: None };
+                encode_entry(Frame(reading_frame).get_start_ns(), &event, &mut entries);
+            }
+            pending.add_chunk(Process::CONTROLLERS[1], &entries);
+            assert_eq!(pending.frame_offsets_ns, expected_offsets_ns, "{confirmations:?}");
         }
     }
 }

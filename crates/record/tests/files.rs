@@ -430,3 +430,50 @@ fn retired_hosts_share_is_a_gap_if_another_host_takes_its_index_in_a_fleet_of_eq
     }
     assert_eq!(list_frames_of_missing_host(&[remaining, replacement]), (0..20).collect());
 }
+
+/// Writes 500 blocks into a record of 40 kB, and archives it after the blocks for which `is_copied` holds. The block 203 has
+/// an incident. Returns the record's directory in the archive, and the count of the segments that were missed.
+fn archive_flight(root: &Path, max_bytes: Option<u64>, is_copied: impl Fn(u64) -> bool) -> (PathBuf, u64) {
+    let [data_directory, archive_directory] = ["data", "archive"].map(|name| root.join(name));
+    let mirror = RecordMirror { data_directory, archive_directory, name_prefix: "host-0-".into(), max_bytes };
+    let (mut writer, mut missed_count) = (RecordWriter::open_directory(&mirror.data_directory, 1, 40_000).unwrap(), 0);
+    create_manifest().write_file(&mirror.data_directory).unwrap();
+    for block in 0..500 {
+        if block == 203 {
+            let event = Event::SafeState { frame: Frame(2030), entered: true };
+            writer.append_event(0, &TimedEvent { process: Process::SURFACES, time_ns: 203 * BLOCK_NS, event });
+        }
+        write_samples(&mut writer, block..block + 1, 0);
+        missed_count += if is_copied(block) { mirror.copy_segments(false).unwrap() } else { 0 };
+    }
+    finish_record(&mirror.data_directory, writer);
+    missed_count += mirror.copy_segments(true).unwrap();
+    let mut entries = fs::read_dir(&mirror.archive_directory).unwrap();
+    (entries.next().filter(|_| entries.next().is_none()).unwrap().unwrap().path(), missed_count)
+}
+
+#[test]
+fn archive_has_the_whole_flight() {
+    let root = tempdir().unwrap();
+    let (directory, missed_count) = archive_flight(root.path(), None, |block| block % 20 == 0);
+    assert_eq!((read_samples(&directory), missed_count), (((0..5000).collect(), vec![]), 0));
+}
+
+#[test]
+fn full_archive_keeps_an_incident_and_what_precedes_it() {
+    let root = tempdir().unwrap();
+    let (frames, causes) = read_samples(&archive_flight(root.path(), Some(0), |block| block % 20 == 0).0);
+    assert!((1950..=2030).all(|frame| frames.contains(&frame)) && frames.contains(&4999));
+    assert!(!frames.contains(&1000) && !frames.contains(&3000));
+    assert_eq!(causes, [GapCause::SizeBound; 2]);
+}
+
+#[test]
+fn segments_that_expire_during_an_outage_of_the_archive_are_counted_and_marked() {
+    let root = tempdir().unwrap();
+    let (directory, missed_count) = archive_flight(root.path(), None, |block| block % 20 == 0 && block / 200 != 1);
+    let last_number: u64 =
+        list_segments(&directory).pop().unwrap().file_stem().unwrap().to_str().unwrap().parse().unwrap();
+    assert_eq!(missed_count, last_number + 1 - list_segments(&directory).len() as u64);
+    assert_eq!(read_samples(&directory).1, [GapCause::SizeBound]);
+}

@@ -17,6 +17,7 @@ use rustix::time::{ClockId, clock_getres};
 use socket2::SockRef;
 
 use crate::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
+use crate::host_aliases::resolve_ipv4_address;
 use crate::muting::RateLimiter;
 use crate::router::Router;
 use crate::socket::DatagramSocket;
@@ -74,7 +75,7 @@ pub struct Bus {
     uses_plain_calls: bool,
     limiter: RateLimiter,
     /// The muted sources that the attached filter drops; with none there is no filter.
-    filtered_sources: u16,
+    filtered_sources: u32,
     batch: ReceiveBatch,
     prompt_state: PromptState,
     /// Whether the last batch may have left datagrams in the queues.
@@ -118,6 +119,13 @@ impl Bus {
     pub(crate) fn create_waker(&self) -> impl Fn() + Send + 'static {
         let (socket, address) = (Arc::clone(&self.prompt), self.own_address);
         move || _ = socket.send_with(|socket| Ok(sendto(socket, &[], SendFlags::DONTWAIT, &address)?))
+    }
+
+    /// The process's own endpoint must be the same in `router`.
+    pub(crate) fn replace_router(&mut self, router: Router) {
+        self.router = router;
+        // An attached filter has the earlier cookies.
+        self.replace_filter();
     }
 
     pub(crate) fn watch_descriptor(&mut self, device: OwnedFd) {
@@ -174,7 +182,7 @@ impl Bus {
     /// Passes the batch's datagrams from unmuted sources to `handle`. Returns how many sources became muted.
     pub(crate) fn deliver_batch(&mut self, now_ns: i64, mut handle: impl FnMut(&[u8])) -> u32 {
         for (source, datagram) in self.batch.iter_datagrams() {
-            let (sender, payload) = self.router.identify_sender(source, datagram);
+            let (sender, payload) = self.router.identify_sender(datagram);
             if source != self.own_address && self.limiter.admit_datagram(now_ns, sender) {
                 handle(payload);
             }
@@ -197,13 +205,14 @@ impl Bus {
 
     /// Performs every [`Action::Send`] of `outbox`.
     pub(crate) fn send_datagrams(&mut self, outbox: &Outbox) {
-        self.router.refresh_routes();
         let mut batch = ArrayVec::<_, MAX_SEND_BATCH_COUNT>::new();
         for action in &outbox.actions {
             let Action::Send { receiver, class, datagram } = action else { continue };
-            let (addresses, cookie) = self.router.get_destination(*receiver, *class);
-            for &address in addresses {
-                batch.push((address.into(), [cookie, &outbox.bytes[datagram.clone()]].map(IoSlice::new)));
+            for (address, cookie) in self.router.list_destinations(*receiver, *class) {
+                batch.push((
+                    resolve_ipv4_address(address).into(),
+                    [cookie, &outbox.bytes[datagram.clone()]].map(IoSlice::new),
+                ));
                 if batch.is_full() || self.uses_plain_calls {
                     send_batch(&self.prompt, &batch);
                     batch.clear();
@@ -236,12 +245,10 @@ pub(crate) mod tests {
     use std::net::Ipv4Addr;
 
     use gerrow_protocol::keys::{KeyRing, derive_key_rings};
-    use gerrow_protocol::message::Message;
-    use gerrow_protocol::wire::Codec;
     use gerrow_record::{Process, Topology};
 
     use super::*;
-    use crate::{Endpoint, Routes};
+    use crate::{Endpoint, RelayAddresses, Routes};
 
     fn derive_keys(process: Process) -> KeyRing {
         derive_key_rings(b"secret", 0, Topology::ONE_LANE).swap_remove(process.get_index())
@@ -252,11 +259,15 @@ pub(crate) mod tests {
         let ip = Ipv4Addr::from_bits(127 << 24 | std::process::id() << 2);
         let get_address = |offset: usize| SocketAddrV4::new(ip, 17_000 + 100 * test_index + offset as u16);
         let get_endpoint = |index| Endpoint { prompt: get_address(2 * index), background: get_address(2 * index + 1) };
-        Routes { peers: std::array::from_fn(get_endpoint), gateway_replicas: (90..93).map(get_address).collect() }
+        Routes {
+            peers: std::array::from_fn(get_endpoint),
+            relays: [40, 41].map(|index| RelayAddresses { bus: get_endpoint(index), ground: get_address(index) }),
+            gateway_replicas: (90..93).map(get_address).collect(),
+        }
     }
 
     pub(crate) fn bind_channels(test_index: u16, uses_plain_calls: bool) -> [Bus; 3] {
-        let create_router = |process| Router::new(derive_keys(process), create_routes(test_index), None);
+        let create_router = |process| Router::new(derive_keys(process), create_routes(test_index));
         Process::CHANNELS.map(|process| Bus::bind_endpoint(create_router(process), uses_plain_calls).unwrap())
     }
 
@@ -333,33 +344,13 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn gateway_datagrams_go_to_all_replicas_and_then_to_the_last_authenticated_one() {
+    fn datagram_for_the_gateway_goes_to_both_relays() {
         let [mut bus, ..] = bind_channels(5, false);
-        let replicas: Vec<_> =
-            create_routes(5).gateway_replicas.into_iter().map(|address| bind_socket(address).unwrap()).collect();
-        let (codec, mut challenge) =
-            (Codec { keys: derive_keys(Process::GATEWAY), fingerprint: Default::default() }, Outbox::default());
-        codec.send_message(
-            0,
-            [Process::CHANNELS[0]],
-            TrafficClass::Prompt,
-            &Message::Challenge { nonce: 1 },
-            &mut challenge,
-        );
-        let forged = [&challenge.bytes[..], &[0]].concat();
-        for (sender, datagram, expected) in [
-            (0, &forged, [true; 3]),
-            (1, &challenge.bytes, [false, true, false]),
-            (2, &forged, [false, true, false]),
-            (2, &challenge.bytes, [false, false, true]),
-        ] {
-            replicas[sender].send_to(datagram, bus.own_address).unwrap();
-            receive_all(&mut bus);
-            let mut outbox = Outbox::default();
-            outbox.send_datagram(Process::GATEWAY, TrafficClass::Prompt, &[1]);
-            bus.send_datagrams(&outbox);
-            assert_eq!(replicas.iter().map(|socket| socket.recv(&mut [0; 8]).is_ok()).collect::<Vec<_>>(), expected);
-        }
+        let relays = create_routes(5).relays.map(|relay| bind_socket(relay.bus.background).unwrap());
+        let mut outbox = Outbox::default();
+        outbox.send_datagram(Process::GATEWAY, TrafficClass::Background, &[1]);
+        bus.send_datagrams(&outbox);
+        assert_eq!(relays.map(|socket| socket.recv(&mut [0; 8]).ok()), [Some(5); 2]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use rustix::time::{ClockId, clock_gettime};
 
 /// An idle core needs at least about this long from a timer's expiry to the process, so the frame path sets its timers
-/// this early. A process that is woken sooner polls until its deadline (journal/frame-cost.md).
+/// this early. A process that is woken sooner polls until its deadline (journal/measurements/frame-cost.md).
 pub const WAKEUP_LATENCY_NS: i64 = 30_000;
 
 /// Returns the host's monotonic time, which every event of a flight record carries. Unlike `CLOCK_MONOTONIC` it

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
-use gerrow_law::driver::{DiscreteDriver, SurfaceReport, SurfacesDriver};
+use gerrow_law::driver::{DiscreteDriver, StorageHealth, SurfaceReport, SurfacesDriver};
+use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::message::Condition;
 use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
 use gerrow_record::{Event, Frame, Note, Role};
@@ -17,7 +18,7 @@ use signal_hook::consts::{SIGCONT, SIGTERM};
 use crate::clock::read_monotonic_ns;
 use crate::recorder::Recorder;
 use crate::system::prefetch_value;
-use crate::{Bus, Storage, watchdog};
+use crate::{Bus, Router, Routes, Storage, UpdateChannel, watchdog};
 
 /// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
 const MAX_BATCH_COUNT: usize = 1024;
@@ -38,6 +39,7 @@ pub struct EventLoop {
     /// Those of the current batch.
     surface_reports: Vec<SurfaceReport>,
     is_terminated: Arc<AtomicBool>,
+    updates: Option<UpdateChannel>,
 }
 
 impl EventLoop {
@@ -62,9 +64,24 @@ impl EventLoop {
         }
         let outbox = Outbox { actions: Vec::with_capacity(16), bytes: Vec::with_capacity(4096) };
         Ok((
-            Self { aircraft, bus, driver, recorder, storage, outbox, surface_reports: Vec::new(), is_terminated },
+            Self {
+                aircraft,
+                bus,
+                driver,
+                recorder,
+                storage,
+                outbox,
+                surface_reports: Vec::new(),
+                is_terminated,
+                updates: None,
+            },
             entries,
         ))
+    }
+
+    /// Each update is a [`KeyRing`] and [`Routes`].
+    pub fn follow_updates(&mut self, updates: UpdateChannel) {
+        self.updates = Some(updates);
     }
 
     /// Appends `entries` to the process's file, before any write of its node.
@@ -110,6 +127,9 @@ impl EventLoop {
             if batch_count == 1 {
                 watchdog::begin_work(now_ns);
             }
+            if self.updates.as_ref().is_some_and(UpdateChannel::has_update) {
+                self.apply_update(node);
+            }
             let outbox = &mut self.outbox;
             for _ in 0..self.bus.deliver_batch(now_ns, |datagram| node.handle_datagram(now_ns, datagram, outbox)) {
                 let offset_ns = self.recorder.get_ring().get_progress().clock_offset_ns.unwrap_or(0);
@@ -136,15 +156,28 @@ impl EventLoop {
                 None => {}
             }
             node.set_condition(Condition::RecordFailing, self.recorder.get_ring().is_record_failing());
-            let is_device_failing =
-                matches!(&self.driver, Some(ActuatorDriver::Surfaces(driver)) if driver.is_storage_failing());
-            node.set_condition(Condition::StorageFailing, self.storage.is_failing() || is_device_failing);
+            let health = match &self.driver {
+                _ if self.storage.get_health() == StorageHealth::Failing => StorageHealth::Failing,
+                Some(ActuatorDriver::Surfaces(driver)) => driver.get_storage_health(),
+                _ => self.storage.get_health(),
+            };
+            if health != StorageHealth::Unknown {
+                node.set_condition(Condition::StorageFailing, health == StorageHealth::Failing);
+            }
             node.set_condition(Condition::StorageDamaged, self.storage.was_damaged());
             let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));
             self.perform_actions(now_ns, node, finish_actions)?;
             if let Some(wakeup) = wakeup {
                 return Ok(wakeup);
             }
+        }
+    }
+
+    #[cold]
+    fn apply_update(&mut self, node: &mut impl Node) {
+        if let Some((keys, routes)) = self.updates.as_ref().and_then(UpdateChannel::take_update::<(KeyRing, Routes)>) {
+            node.replace_keys(&keys);
+            self.bus.replace_router(Router::new(keys, routes));
         }
     }
 

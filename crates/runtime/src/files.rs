@@ -1,10 +1,11 @@
 //! Operations on directory entries that all stored files need.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use rustix::fs::{Access, access};
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -24,6 +25,22 @@ pub fn create_directory_durably(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Creates or replaces `path` atomically, with its directory. It holds no secret, so every user may read it.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    let write_file = || -> anyhow::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().context("it has no parent directory")?;
+        create_directory_durably(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(&path).map_err(|failure| failure.error)?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Returns `None` if `result` says that its path does not exist. Any other error proves no absence, and is passed on.

@@ -13,8 +13,8 @@ const BURST_NS: i64 = 256 * DATAGRAM_COST_NS;
 const GATEWAY_BURST_NS: i64 = 16 * BURST_NS;
 const MUTE_NS: i64 = 200_000_000;
 
-/// The peers by process index, and then all unauthenticated senders as one source.
-const SOURCE_COUNT: usize = Process::PEER_COUNT + 1;
+/// The peers by process index, all unauthenticated senders as one source, and the relays.
+const SOURCE_COUNT: usize = Process::PEER_COUNT + 1 + Process::RELAYS.len();
 
 /// A token bucket for each source.
 #[derive(Clone)]
@@ -26,12 +26,16 @@ pub struct RateLimiter {
     /// The time of the last [`Self::finish_batch`].
     last_batch_ns: i64,
     /// Bit N is set while source N is muted.
-    muted_sources: u16,
+    muted_sources: u32,
     unmute_ns: Option<i64>,
 }
 
-fn get_source_index(sender: Option<Process>) -> usize {
-    sender.map_or(Process::PEER_COUNT, Process::get_index)
+/// Returns the index of the bit for `sender` in [`RateLimiter::get_muted_sources`].
+pub fn get_source_index(sender: Option<Process>) -> usize {
+    match Process::RELAYS.iter().position(|&relay| sender == Some(relay)) {
+        Some(relay_index) => Process::PEER_COUNT + 1 + relay_index,
+        None => sender.map_or(Process::PEER_COUNT, Process::get_index),
+    }
 }
 
 impl RateLimiter {
@@ -46,7 +50,7 @@ impl RateLimiter {
             return false;
         }
         let paid_until_ns = &mut self.paid_until_ns[get_source_index(sender)];
-        let burst_ns = if sender == Some(Process::GATEWAY) { GATEWAY_BURST_NS } else { BURST_NS };
+        let burst_ns = if sender.is_some_and(|sender| !sender.is_onboard()) { GATEWAY_BURST_NS } else { BURST_NS };
         *paid_until_ns = (self.drained_ns - burst_ns).max(*paid_until_ns) + DATAGRAM_COST_NS;
         let is_admitted = *paid_until_ns <= now_ns;
         if !is_admitted {
@@ -69,7 +73,7 @@ impl RateLimiter {
         }
     }
 
-    pub fn get_muted_sources(&self) -> u16 {
+    pub fn get_muted_sources(&self) -> u32 {
         self.muted_sources
     }
 

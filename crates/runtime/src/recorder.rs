@@ -36,10 +36,13 @@ const WORK_START_NS: usize = 9;
 const IS_RECORD_FAILING: usize = 10;
 /// See [`FailureCounter`].
 const FAILURE_COUNT: usize = 11;
+/// Two words; see [`crate::UpdateChannel`].
+const UPDATE_COUNTS: usize = 12;
+const APPLIED_COUNT: usize = 14;
 const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
-/// See [`FailureCounter`]. It fits three samples of 16 fields.
-const FAILURE_MAILBOX: usize = HEADER_WORDS - 40;
+/// See [`FailureCounter`]. It fits the largest settings and three of the largest samples.
+const FAILURE_MAILBOX: usize = HEADER_WORDS - 96;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
 
 /// The aircraft number of an entry that concerns every aircraft of its process, such as a gap.
@@ -56,6 +59,8 @@ pub struct Progress {
     pub is_flying: bool,
     /// `actuator:surfaces`: the last frame that it recorded as applied or missed.
     pub last_recorded_frame: Option<Frame>,
+    /// `actuator:surfaces`: how many frames it has recorded as applied.
+    pub applied_count: u64,
 }
 
 /// One event. The ring stores a word with the aircraft (32 bits), byte count (24) and process (8), then the bytes.
@@ -134,6 +139,11 @@ impl Ring {
         Mailbox::new(self.memory.slice_words(MAILBOX..FAILURE_MAILBOX))
     }
 
+    /// Returns how many updates the supervisor has posted, and how many of them the process has taken.
+    pub(crate) fn get_update_counts(&self) -> [&AtomicU64; 2] {
+        [&self.memory[UPDATE_COUNTS], &self.memory[UPDATE_COUNTS + 1]]
+    }
+
     fn get_failure_mailbox(&self) -> Mailbox {
         Mailbox::new(self.memory.slice_words(FAILURE_MAILBOX..HEADER_WORDS))
     }
@@ -145,7 +155,12 @@ impl Ring {
 
     /// Returns whether events are being lost, on the disk or because this ring is full.
     pub fn is_record_failing(&self) -> bool {
-        [IS_RECORD_FAILING, DROPPED_COUNT].into_iter().any(|index| self.memory[index].load(Relaxed) != 0)
+        self.memory[IS_RECORD_FAILING].load(Relaxed) != 0 || self.is_overflowing()
+    }
+
+    /// Returns whether the process has dropped events, and has not yet written their [`Event::Gap`].
+    pub fn is_overflowing(&self) -> bool {
+        self.memory[DROPPED_COUNT].load(Relaxed) != 0
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -157,7 +172,14 @@ impl Ring {
             last_sent_frame: load_optional(SENT_FRAME).map(Frame),
             is_flying: load_optional(IS_FLYING).is_some(),
             last_recorded_frame: load_optional(outcome_index).map(Frame),
+            applied_count: self.memory[APPLIED_COUNT].load(Relaxed),
         }
+    }
+
+    /// Lets the first boot on this unused ring mark the frames since the last one in `predecessor`, whose writer has exited.
+    pub fn inherit_recorded_frame(&self, predecessor: &Self) {
+        let frame = predecessor.get_progress().last_recorded_frame.unwrap_or_default();
+        self.memory[OUTCOME_FRAME].store(frame.0, Relaxed);
     }
 
     /// Returns when the process's main thread woke, unless it is waiting.
@@ -252,7 +274,7 @@ impl Recorder {
     }
 
     /// Writes an [`Event::Gap`] if events were dropped. Returns false if the ring has no space for it.
-    pub fn record_gap(&mut self, time_ns: i64) -> bool {
+    fn record_gap(&mut self, time_ns: i64) -> bool {
         let event_count = self.ring.memory[DROPPED_COUNT].load(Relaxed);
         if event_count > 0 {
             let Some(head) = self.write_entry(ALL_AIRCRAFT, self.process, time_ns, &Event::Gap { event_count }) else {
@@ -296,6 +318,7 @@ impl Recorder {
             Event::SafeState { entered: true, .. } => store_word(IS_FLYING, 0),
             Event::Applied { frame, .. } => {
                 store_word(IS_FLYING, 1);
+                store_word(APPLIED_COUNT, self.ring.memory[APPLIED_COUNT].load(Relaxed) + 1);
                 store_outcome(frame);
             }
             Event::Missed { frame, count } => store_outcome(frame + count - 1),

@@ -13,8 +13,9 @@ use std::sync::{Mutex, PoisonError};
 
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::host_aliases::resolve_address;
 use crate::print_warning;
-use crate::system::deliver_to_first_socket;
+use crate::system::{deliver_to_first_socket, read_drop_count};
 
 /// Receives through the non-blocking or blocking [`UdpSocket`] that it dereferences to.
 pub struct DatagramSocket {
@@ -28,17 +29,52 @@ struct Sender {
     socket: Option<UdpSocket>,
     /// The sends that failed because no replacement could be opened.
     failure_count: u64,
+    /// The address that `connect` was given, and the one to which the receiver is connected.
+    peer: Option<(SocketAddr, Option<SocketAddr>)>,
 }
 
 impl DatagramSocket {
+    /// Makes the kernel drop datagrams from any other address. For a host's alias, each send renews that.
+    pub fn connect(&self, address: impl Into<SocketAddr>) -> io::Result<()> {
+        let mut sender = self.sender.lock().unwrap_or_else(PoisonError::into_inner);
+        sender.peer = Some((address.into(), None));
+        self.connect_to_peer(&mut sender)
+    }
+
+    fn connect_to_peer(&self, sender: &mut Sender) -> io::Result<()> {
+        let Some((peer, connected)) = &mut sender.peer else { return Ok(()) };
+        let address = resolve_address(*peer);
+        if *connected != Some(address) {
+            self.receiver.connect(address)?;
+            *connected = Some(address);
+        }
+        Ok(())
+    }
+
+    /// Returns how many datagrams the kernel has dropped before their reception, modulo 2^32.
+    pub fn read_drop_count(&self) -> io::Result<u32> {
+        read_drop_count(&self.receiver)
+    }
+
+    /// `address` may have a [host's alias](crate::host_aliases).
     pub fn send_to(&self, datagram: &[u8], address: impl Into<SocketAddr>) -> io::Result<usize> {
-        let address = address.into();
+        let address = resolve_address(address.into());
         self.send_with(|socket| socket.send_to(datagram, address))
+    }
+
+    /// Like [`Self::send_to`], but several threads wait for each other only while the receiver's send buffer is full.
+    pub fn send_concurrently(&self, datagram: &[u8], address: SocketAddr) -> io::Result<usize> {
+        match self.receiver.send_to(datagram, resolve_address(address)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.send_to(datagram, address),
+            result => result,
+        }
     }
 
     /// Calls `send`, which must not block, and calls it again with an empty buffer if it finds a full one.
     pub fn send_with<T>(&self, mut send: impl FnMut(&UdpSocket) -> io::Result<T>) -> io::Result<T> {
         let mut sender = self.sender.lock().unwrap_or_else(PoisonError::into_inner);
+        // It fails only without a route, which the send reports too.
+        let _ = self.connect_to_peer(&mut sender);
         match send(sender.socket.as_ref().unwrap_or(&self.receiver)) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             result => return result,
@@ -68,6 +104,9 @@ impl DatagramSocket {
         sender.set_send_buffer_size(receiver.send_buffer_size()? / 2)?;
         receiver.set_reuse_port(true)?;
         sender.set_reuse_port(true)?;
+        if let Some(interface) = receiver.device()? {
+            sender.bind_device(Some(&interface))?;
+        }
         sender.bind(&address.into())?;
         deliver_to_first_socket(&self.receiver)?;
         Ok(sender.into())
@@ -124,6 +163,17 @@ mod tests {
             sender.send_to(datagram, address)
         });
         assert_eq!(result.unwrap(), datagram.len());
+    }
+
+    #[test]
+    fn each_datagram_is_received_or_counted_as_dropped() {
+        let (socket, peer) = (DatagramSocket::from(bind_loopback()), bind_loopback());
+        SockRef::from(&*socket).set_recv_buffer_size(8192).unwrap();
+        (0..100).for_each(|_| _ = peer.send_to(&[0; 1000], socket.local_addr().unwrap()).unwrap());
+        socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        let received_count = std::iter::from_fn(|| socket.recv(&mut [0]).ok()).count() as u32;
+        assert!(received_count < 100);
+        assert_eq!(socket.read_drop_count().unwrap(), 100 - received_count);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Contains a main thread that stops returning to its wait (journal/hung-processes.md).
+//! Contains a main thread that stops returning to its wait (journal/decisions/hung-processes.md).
 //!
 //! Under `SCHED_FIFO` an endless loop stops every process of its core. So the thread publishes when its current *work*
 //! began, and a timer on its CPU time lowers its priority once one piece of work exceeds the budget. The supervisor

@@ -2,6 +2,9 @@
 
 #![forbid(unsafe_code)]
 
+// The derives name it.
+extern crate gerrow_law as gerrow;
+
 pub mod faults;
 pub mod runner;
 pub mod scenario;

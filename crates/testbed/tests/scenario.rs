@@ -145,7 +145,7 @@ fn the_reference_schedule_keeps_the_overlap_rule_and_skips_under_five_percent() 
                     let command =
                         aircraft.submissions.iter().find(|submission| submission.spec.id == trigger.id).unwrap();
                     assert!((0..=MAX_HOST_SKEW_NS).contains(&(command.time_ns - occurrence.start_ns)));
-                    assert_eq!(command.spec.value, None);
+                    assert_eq!(command.spec.value, <_>::default());
                 }
             }
         }
@@ -169,7 +169,7 @@ fn uplinks_follow_the_seed_and_the_rates() {
         resubmission_count += usize::from(submission.is_resubmission);
     }
     assert!((29_300..30_700).contains(&specs.len()));
-    assert!((8600..9400).contains(&specs.iter().filter(|spec| spec.value.is_none()).count()));
+    assert!((8600..9400).contains(&specs.iter().filter(|spec| spec.value.is_empty()).count()));
     assert!((1350..1650).contains(&resubmission_count));
     assert!(schedule.aircraft[0].submissions.len() > 8 * schedule.aircraft[9].submissions.len());
 }
@@ -252,8 +252,11 @@ fn a_triggered_fault_starts_when_it_fires_and_is_skipped_otherwise() {
 
 #[test]
 fn the_client_records_each_outcome_once_and_proof_replaces_unknown() {
-    let create_spec =
-        |id: &str| CommandSpec { id: id.parse().unwrap(), action: "release-cargo".parse().unwrap(), value: None };
+    let create_spec = |id: &str| CommandSpec {
+        id: id.parse().unwrap(),
+        action: "release-cargo".parse().unwrap(),
+        value: <_>::default(),
+    };
     let mut ledger = ClientLedger::default();
     for (id, position) in [("a", 0), ("b", 1), ("a", 0)] {
         assert_eq!(ledger.register_submission(&create_spec(id)), Event::Submitted { spec: create_spec(id), position });

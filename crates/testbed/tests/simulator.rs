@@ -1,10 +1,10 @@
-//! The promises in simulation. `docs/simulator.md` has the commands that measure the same at scale.
+//! The promises in simulation. `docs/internals/verification.md` has the commands that measure the same at scale.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use gerrow_checker::Report;
-use gerrow_law::{Law, LawDescription, LawError, Samples, Setpoints, Step, Values, create_reference_law};
+use gerrow_law::{Law, LawDescription, LawError, Samples, Step, Values, create_reference_law};
 use gerrow_record::{CommandAction, Event, Frame, Inputs, Note, Process};
 use gerrow_testbed::faults::ByzantineMode;
 use gerrow_testbed::scenario::{Overrides, Scenario};
@@ -58,15 +58,18 @@ impl Trace {
     fn record_flight(text: &str) -> Self {
         let simulation = create_simulation(text, create_reference_law());
         let (mut votes, mut window) = (HashMap::new(), Frame(0)..Frame(0));
-        let (mut applied, mut discrete_actions) = (BTreeMap::new(), Vec::new());
+        let (mut applied, mut discrete_actions, mut first_moved) = (BTreeMap::new(), Vec::new(), None);
         let flown = simulation.check_aircraft(0, |timed| match timed.event.clone() {
             Event::Window { first_frame, frame_count } => window = first_frame..first_frame + frame_count,
             Event::Vote { digest, inputs, .. } => _ = votes.insert(digest, inputs),
             Event::Applied { frame, digest, output, .. } => _ = applied.insert(frame, (votes[&digest].clone(), output)),
+            Event::SurfaceMoved { frame, .. } => _ = first_moved.get_or_insert(frame),
             Event::Effect { action, frame, .. } => discrete_actions.push((frame, action)),
             _ => {}
         });
         applied.split_off(&window.end);
+        // A lane that starts before the others applies a reset that moves nothing.
+        let applied = applied.split_off(&first_moved.unwrap());
         assert_eq!(flown.report.violations, [], "{text}");
         assert_eq!((flown.report.frames.applied, flown.report.frames.missed), (200, 0), "{text}");
         Self { simulation, report: flown.report, first_frame: window.start, applied, discrete_actions }
@@ -84,17 +87,17 @@ impl Trace {
     /// Flies one fault-free computer with no protocol, and gives it each command in the frame that this trace did.
     fn compute_reference_outputs(&self) -> Vec<(Frame, Values)> {
         let (law, mut airframe) = (create_reference_law(), self.simulation.create_airframe(0).unwrap());
-        let mut setpoints = law.get_description().initial_setpoints;
-        let mut state = law.initialize_state(&law.get_description().safe_output, &setpoints).unwrap();
+        let mut setpoints = law.get_description().initial_settings;
+        let mut state = law.initialize_state(&law.get_description().safe_output, &setpoints.into()).unwrap();
         let fly_frame = |(&frame, (inputs, _)): (&Frame, &(Inputs, Values))| {
             // A sensor may still be starting before the measured interval.
             let is_running = |sensor: usize| frame >= self.first_frame || inputs.samples[sensor].is_some();
             let samples = [0, 1, 2].map(|sensor| is_running(sensor).then(|| airframe.read_sample(frame, sensor)));
             inputs.command.iter().for_each(|spec| spec.apply_to(&mut setpoints));
-            let output = law.compute_step(&state.clone(), &samples, &setpoints, &mut state).unwrap().output;
+            let output = law.compute_step(&state.clone(), &samples, &setpoints.into(), &mut state).unwrap().output;
             airframe.apply_output(frame, &output);
             for &(_, action) in self.discrete_actions.iter().filter(|(executed_frame, _)| *executed_frame == frame) {
-                airframe.apply_action(frame, action);
+                airframe.apply_action(frame, action, &[]);
             }
             (frame, output)
         };
@@ -112,6 +115,18 @@ fn drawn_conditions_violate_no_promise_and_reach_the_rare_paths() {
     for note in [Note::RepairVote, Note::ResetVote, Note::StateFetched, Note::StandbyDelivery, Note::CommandClosed] {
         assert!(report.notes.contains_key(&note), "{note:?} never occurred");
     }
+}
+
+#[test]
+fn p2_airframe_recovers_from_its_replicas_on_every_kind_of_disk() {
+    let report = check_scenario(
+        "aircraft = 4\nduration_s = 60\nhosts = 6\n[devices]\nsurface_restart_interval_s = 1\n\
+         [uplinks]\nper_hour = 50000\nnon_repeatable = 0.7\n",
+    );
+    for mode in ["keep", "stale", "empty"] {
+        assert!(report.counters[&format!("simulator.replica_restarts.{mode}")] > 10);
+    }
+    assert!(report.commands.counts.executed > 500, "{:?}", report.commands.counts);
 }
 
 #[test]
@@ -206,11 +221,21 @@ impl Law for BrokenLaw {
         self.reference.get_description()
     }
 
-    fn initialize_state(&self, last_output: &Values, setpoints: &Setpoints) -> Result<Vec<u8>, LawError> {
+    fn initialize_state(
+        &self,
+        last_output: &Values,
+        setpoints: &gerrow_law::SettingValues,
+    ) -> Result<Vec<u8>, LawError> {
         self.reference.initialize_state(last_output, setpoints)
     }
 
-    fn compute_step(&self, _: &[u8], _: &Samples, _: &Setpoints, _: &mut Vec<u8>) -> Result<Step, LawError> {
+    fn compute_step(
+        &self,
+        _: &[u8],
+        _: &Samples,
+        _: &gerrow_law::SettingValues,
+        _: &mut Vec<u8>,
+    ) -> Result<Step, LawError> {
         assert!(!self.panics, "planted panic");
         Err(LawError::Failed("planted error".to_owned()))
     }
@@ -245,4 +270,12 @@ fn setpoint_outside_the_envelope_is_bad_input_and_one_that_conflicts_is_refused(
     let error = Simulation::new(scenario, create_reference_law()).err().unwrap();
     assert_eq!(format!("{error:#}"), "[[command]] entry 0: value 30 of set-airspeed is outside 105 to 250 m/s");
     assert_eq!(check_scenario(&create_text(100)).commands.counts.refused, 1);
+}
+
+#[test]
+fn p1_setpoint_s_output_reaches_the_physics_before_the_next_samples() {
+    let fault = format_fault("kind = \"byzantine\"\nmode = \"omit\"", "\"channel:2\"");
+    let placement = "hosts = 6\nmachines.hop_ms = [0.7, 2.2]\n";
+    let trace = Trace::record_flight(&[ONE_AIRCRAFT, placement, UPLINKS, &fault].concat());
+    assert!(trace.list_outputs() == trace.compute_reference_outputs(), "the outputs differ");
 }

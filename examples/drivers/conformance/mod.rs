@@ -5,7 +5,7 @@ mod defects;
 use std::{fs, io};
 
 use gerrow::conformance::{TestRig, check_discrete_driver, check_surfaces_driver};
-use gerrow::driver::DriverFactory;
+use gerrow::driver::{DriverFactory, EffectDeclaration};
 use gerrow::{Values, create_reference_law};
 use tempfile::TempDir;
 
@@ -45,13 +45,14 @@ impl TestRig for Rig {
         serde_json::from_str(self.read_effects("surface").lines().last()?).ok()
     }
 
-    fn count_releases(&self) -> u64 {
-        self.read_effects("actuator:cargo").lines().count() as u64
+    fn count_effects(&self, actuator: &str) -> u64 {
+        self.read_effects(actuator).lines().count() as u64
     }
 }
 
 #[test]
 fn drivers_keep_the_contract() -> anyhow::Result<()> {
     check_surfaces_driver(&mut Rig::new(), create_reference_law().get_description(), LANE_COUNT)?;
-    check_discrete_driver(&mut Rig::new())
+    let effect = EffectDeclaration { name: "release-cargo".to_owned(), arguments: Default::default() };
+    check_discrete_driver(&mut Rig::new(), "actuator:cargo", &effect, &Values::default())
 }

@@ -12,10 +12,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
+use gerrow::stored::DecodeError;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::drivers::Socket;
 
@@ -71,17 +71,17 @@ impl Hardware {
         self.is_powered.load(Ordering::Relaxed)
     }
 
-    fn read_memory<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+    fn read_memory<T>(&self, decode: fn(&[u8]) -> Result<T, DecodeError>) -> io::Result<Option<T>> {
         match fs::read(self.directory.join(format!("{}.memory", self.name))) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => Ok(serde_json::from_slice(&result?)?),
+            result => decode(&result?).map(Some).map_err(io::Error::other),
         }
     }
 
     /// Returns once `memory` is durable. A power cut leaves the old contents or the new.
-    fn write_memory(&self, memory: &impl Serialize) -> io::Result<()> {
+    fn write_memory(&self, memory: &[u8]) -> io::Result<()> {
         let [new_path, path] = ["new", "memory"].map(|suffix| self.directory.join(format!("{}.{suffix}", self.name)));
-        fs::write(&new_path, serde_json::to_vec(memory)?)?;
+        fs::write(&new_path, memory)?;
         File::open(&new_path)?.sync_data()?;
         fs::rename(new_path, path)?;
         File::open(&self.directory)?.sync_all()

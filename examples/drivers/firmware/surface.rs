@@ -2,16 +2,17 @@
 
 use std::io;
 
-use gerrow::surface::{Freshness, Surface, SurfaceChange};
-use gerrow::{FRAME_NS, Frame, create_reference_law};
+use gerrow::surface::{Freshness, Surface, SurfaceChange, SurfaceMemory};
+use gerrow::{FRAME_NS, Frame, RetainedLayout, create_reference_law};
 
 use super::super::drivers::LaneMessage;
 use super::{Hardware, LANE_COUNT, read_clock_ns, read_unix_time_us};
 
 pub fn serve_lanes(hardware: &Hardware) -> io::Result<()> {
-    let safe_output = create_reference_law().get_description().safe_output.clone();
+    let retained_layout = RetainedLayout::new(create_reference_law().get_description());
     // This memory is part of the device, so nobody can replace it by an older copy.
-    let mut surface = Surface::start(LANE_COUNT, hardware.read_memory()?, Freshness::Current, read_unix_time_us());
+    let stored = hardware.read_memory(SurfaceMemory::from_bytes)?;
+    let mut surface = Surface::start(LANE_COUNT, stored, Freshness::Current, read_unix_time_us());
     // The surface counts frames from the end of its last output's.
     let (mut frame, mut frame_end_ns, mut stored_revision) = (Frame(0), read_clock_ns(), 0);
     while hardware.wait_for_message() {
@@ -35,16 +36,17 @@ pub fn serve_lanes(hardware: &Hardware) -> io::Result<()> {
             surface.check_timeout(frame);
         }
         surface.observe_wall_clock(read_unix_time_us());
-        // A setpoint, a closure or a start changes the revision, and about once a minute the frame number. The write precedes
+        // A setpoint, a raised mark or a start changes the revision, and about once a minute the frame number. The write precedes
         // the movement and the report, so a real device needs a memory that takes much less than a frame, such as FRAM.
         if surface.get_memory().revision != stored_revision {
             let memory = surface.get_memory().clone();
-            hardware.write_memory(&memory)?;
+            hardware.write_memory(&memory.to_bytes())?;
             surface.handle_synced(&memory);
             stored_revision = memory.revision;
         }
         if surface.take_changes().any(|change| matches!(change, SurfaceChange::EpochBegan { .. })) {
-            hardware.perform_effect(&safe_output)?;
+            let retained = surface.get_memory().summary.map(|last| last.retained).unwrap_or_default();
+            hardware.perform_effect(&retained_layout.compute_safe_output(&retained))?;
         } else if let Some(actuation) = moving_actuation {
             hardware.perform_effect(&actuation.output)?;
         }

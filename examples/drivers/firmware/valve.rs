@@ -1,77 +1,40 @@
-//! A discrete device: a valve, a starter or a release.
+//! A valve, a starter or a release. [`DiscreteDevice`] has its rules, and this adds the clock, the memory and the solenoid.
 
-use std::collections::BTreeMap;
 use std::io;
 
-use gerrow::Sequence;
-use gerrow::driver::{
-    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, Mark, RequestId,
-};
-use serde::{Deserialize, Serialize};
+use gerrow::MemoryId;
+use gerrow::device::{DeviceMemory, DiscreteDevice, EffectResult, MemoryFreshness};
 
-use super::{Hardware, read_clock_ns, read_unix_time_us};
-
-/// It is never lost or stale, so an absent sequence number has not executed.
-#[derive(Default, Serialize, Deserialize)]
-struct Memory {
-    executions: BTreeMap<Sequence, ExecutionStatus>,
-    mark: Option<Mark>,
-}
+use super::{Hardware, read_clock_ns};
 
 pub fn serve_actuator(hardware: &Hardware) -> io::Result<()> {
-    let mut memory: Memory = hardware.read_memory()?.unwrap_or_default();
-    let (mut fencing_token, mut last_query) = (read_unix_time_us(), None::<RequestId>);
-    while hardware.wait_for_message() {
-        let Some(DiscreteRequest { id, sequence, operation }) = hardware.socket.receive_message() else { continue };
-        match operation {
-            DiscreteOperation::Query { .. }
-                if last_query.is_none_or(|last| last.boot != id.boot || last.number < id.number) =>
-            {
-                (fencing_token, last_query) = (fencing_token + 1, Some(id));
-            }
-            DiscreteOperation::Execute(actuation) if actuation.fencing_token == fencing_token => {
-                fencing_token += 1;
-                execute_once(hardware, &mut memory, sequence, &actuation)?;
-            }
-            DiscreteOperation::Mark(Some(closure))
-                if closure.fencing_token == fencing_token && read_clock_ns() < closure.deadline_ns =>
-            {
-                memory.mark = memory.mark.max(Some(closure.mark));
-                hardware.write_memory(&memory)?;
-            }
-            _ => {}
+    // This memory is part of the device, and is written before each effect and reply. So it is always current.
+    let stored = hardware.read_memory(DeviceMemory::from_bytes)?;
+    let mut device = DiscreteDevice::start(stored, MemoryFreshness::Current, MemoryId(rand::random()));
+    let mut stored_revision = 0;
+    let mut store_memory = |device: &mut DiscreteDevice| {
+        let memory = device.get_memory().clone();
+        if memory.revision != stored_revision {
+            hardware.write_memory(&memory.to_bytes())?;
+            device.handle_synced(&memory);
+            stored_revision = memory.revision;
         }
-        let status = memory.executions.get(&sequence).copied().unwrap_or(ExecutionStatus::NotExecuted);
-        let reply = DiscreteReply { id, status, fencing_token, mark: memory.mark, is_mark_unproven: false };
-        hardware.socket.send_message(hardware.name, &reply);
+        io::Result::Ok(())
+    };
+    while hardware.wait_for_message() {
+        let Some(request) = hardware.socket.receive_message() else { continue };
+        if let Some(actuation) = device.handle_request(&request, read_clock_ns()) {
+            // After a power cut from here on, the command is unknown.
+            store_memory(&mut device)?;
+            // The deadline is checked again, since the write takes time.
+            let frame = actuation.find_execution_frame(read_clock_ns());
+            if frame.is_some() {
+                hardware.perform_effect(&actuation.command_id)?;
+            }
+            device.finish_effect(frame.map_or(EffectResult::NotStarted, EffectResult::Applied));
+        }
+        store_memory(&mut device)?;
+        hardware.socket.send_message(hardware.name, &device.create_reply(&request));
     }
     Ok(())
-}
-
-fn execute_once(
-    hardware: &Hardware,
-    memory: &mut Memory,
-    sequence: Sequence,
-    actuation: &DiscreteActuation,
-) -> io::Result<()> {
-    if memory.executions.range(sequence..).next().is_some() {
-        return Ok(());
-    }
-    // A power cut during the effect leaves this status. A device with a position switch can correct it at its next start.
-    memory.executions.insert(sequence, ExecutionStatus::Unknown);
-    let earlier_mark = memory.mark;
-    memory.mark = earlier_mark.max(Some(Mark { sequence, digest: actuation.digest }));
-    hardware.write_memory(memory)?;
-    // The deadline is checked last, since the write takes time.
-    if let Some(frame) = actuation.find_execution_frame(read_clock_ns()) {
-        hardware.perform_effect(&actuation.command_id)?;
-        let bound_frame = actuation.bound_frame;
-        memory
-            .executions
-            .insert(sequence, ExecutionStatus::Executed { bound_frame, executed_frame: frame.max(bound_frame) });
-    } else {
-        memory.executions.remove(&sequence);
-        memory.mark = earlier_mark;
-    }
-    hardware.write_memory(memory)
 }

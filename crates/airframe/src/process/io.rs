@@ -1,11 +1,11 @@
 //! The sockets, clocks, disk and recorder that a device process's aircraft share.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::Context;
-use gerrow_law::driver::DiscreteReply;
+use gerrow_law::discrete::DiscreteReply;
+use gerrow_physics::PhysicsSetup;
 use gerrow_record::Process;
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Recorder;
@@ -13,50 +13,60 @@ use gerrow_runtime::{DatagramSocket, bind_socket, watchdog};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::config::DeviceProcessConfig;
+use super::server::PhysicsServer;
 use crate::checkpoint::CheckpointWriter;
-use crate::external::PhysicsRequest;
-use crate::network::{DeviceKey, Header, HostConnection, Item, LaneMessage, encode_item, seal_datagram, send_wakeup};
-use crate::real_time::AirframeAction;
+use crate::network::{DeviceKey, Header, HostConnection, Item, encode_item, seal_datagram, send_wakeup};
+use crate::{AirframeAction, LaneMessage};
 
-pub(super) struct ProcessIo<'a> {
-    pub config: &'a DeviceProcessConfig,
+pub(super) struct ProcessIo {
+    pub config: DeviceProcessConfig,
     pub recorder: Recorder,
     pub writer: CheckpointWriter,
     pub actuator_socket: Arc<DatagramSocket>,
     /// Read only at a tick, so the number of hosts doesn't add wake-ups.
     pub host_socket: DatagramSocket,
-    pub physics_socket: Option<UdpSocket>,
-    /// Why the latest datagram of the external physics was rejected.
-    pub physics_error: Option<anyhow::Error>,
-    /// The running airframes. A reply of the external physics names only its session.
-    pub aircraft_by_session: BTreeMap<u32, u32>,
+    pub physics_server: Option<PhysicsServer>,
+    /// Drawn at random at the start of this process.
+    pub boot: u64,
     pub connections: BTreeMap<usize, HostConnection>,
-    /// The source of each actuator's latest request.
-    pub actuator_addresses: BTreeMap<(u32, Process), SocketAddr>,
+    /// The source of each actuator's latest request, and its `sent_ns` minus this host's time at its receipt.
+    pub actuator_addresses: BTreeMap<(u32, Process), (SocketAddr, i64)>,
     pub actions: Vec<AirframeAction>,
     /// The host's monotonic time.
     pub now_ns: i64,
 }
 
-impl<'a> ProcessIo<'a> {
-    pub fn new(config: &'a DeviceProcessConfig, recorder: Recorder) -> anyhow::Result<Self> {
+impl ProcessIo {
+    pub fn new(config: &DeviceProcessConfig, setup: &Arc<PhysicsSetup>, recorder: Recorder) -> anyhow::Result<Self> {
         let actuator_socket = Arc::new(bind_socket(config.get_endpoint().prompt)?);
         let (waker_socket, own_address) = (Arc::clone(&actuator_socket), config.get_endpoint().prompt);
         let wake_loop = move || send_wakeup(&waker_socket, own_address);
-        Ok(Self {
-            config,
+        let mut io = Self {
+            config: config.clone(),
             recorder,
             writer: CheckpointWriter::start_threads(config.aircraft.len(), wake_loop)?,
             actuator_socket,
             host_socket: bind_socket(config.get_endpoint().background)?,
-            physics_socket: config.external.map(connect_physics).transpose()?,
-            physics_error: None,
-            aircraft_by_session: BTreeMap::new(),
+            physics_server: None,
+            boot: rand::random(),
             connections: BTreeMap::new(),
             actuator_addresses: BTreeMap::new(),
             actions: Vec::new(),
             now_ns: read_monotonic_ns(),
-        })
+        };
+        io.connect_physics(setup)?;
+        Ok(io)
+    }
+
+    /// Does nothing unless this host has got its first airframe, and the physics is external.
+    pub fn connect_physics(&mut self, setup: &Arc<PhysicsSetup>) -> anyhow::Result<()> {
+        let DeviceProcessConfig { aircraft, host_index, external, .. } = &self.config;
+        if let (Some(address), None) = (external, &self.physics_server)
+            && aircraft.values().any(|placement| placement.airframe_host == *host_index)
+        {
+            self.physics_server = Some(PhysicsServer::connect_socket(*address, setup.clone())?);
+        }
+        Ok(())
     }
 
     pub fn read_clock(&mut self) {
@@ -65,7 +75,9 @@ impl<'a> ProcessIo<'a> {
 
     /// Sleeps until a wake-up, an actuator, the external physics, a signal or `deadline_ns`.
     pub fn wait_for_input(&self, deadline_ns: i64) {
-        let sockets = [Some(&**self.actuator_socket), self.physics_socket.as_ref()].into_iter().flatten();
+        let sockets = [Some(&**self.actuator_socket), self.physics_server.as_ref().map(|server| &server.socket)]
+            .into_iter()
+            .flatten();
         let mut descriptors: Vec<_> = sockets.map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
         let timeout = Timespec { tv_sec: 0, tv_nsec: (deadline_ns - read_monotonic_ns()).max(0) };
         watchdog::end_work();
@@ -77,20 +89,23 @@ impl<'a> ProcessIo<'a> {
     pub fn connect_host(&mut self, host_index: usize) {
         let own_index = self.config.host_index;
         if let Some(peer) = self.config.peers.get(&host_index).filter(|_| host_index != own_index) {
-            self.connections.insert(host_index, HostConnection::new(own_index, peer.endpoint, peer.key));
+            self.connections
+                .entry(host_index)
+                .or_insert_with(|| HostConnection::new(own_index, peer.endpoint, peer.key));
         }
     }
 
     pub fn find_key(&self, header: Header) -> Option<DeviceKey> {
-        let get_host_key = |host_index| Some(self.config.peers.get(&host_index)?.key);
         match header {
-            Header::Host { host_index, .. } => get_host_key(host_index),
-            Header::Actuator { aircraft, process } => {
-                let host_index = *self.config.aircraft.get(&aircraft)?.hosts.get(&process)?;
-                Some(get_host_key(host_index)?.derive_actuator_key(aircraft, process))
-            }
+            Header::Host { host_index, .. } => Some(self.config.peers.get(&host_index)?.key),
+            Header::Actuator { aircraft, process, .. } => self.find_actuator_key(aircraft, process),
             Header::Device { .. } => None,
         }
+    }
+
+    fn find_actuator_key(&self, aircraft: u32, process: Process) -> Option<DeviceKey> {
+        let host_index = self.config.aircraft.get(&aircraft)?.hosts.get(&process)?;
+        Some(self.config.peers.get(host_index)?.key.derive_actuator_key(aircraft, process))
     }
 
     /// Skips this host.
@@ -125,36 +140,14 @@ impl<'a> ProcessIo<'a> {
     }
 
     pub fn send_reply(&self, aircraft: u32, process: Process, reply: DiscreteReply) {
-        let key = self.find_key(Header::Actuator { aircraft, process });
-        if let Some((key, address)) = key.zip(self.actuator_addresses.get(&(aircraft, process))) {
+        let key = self.find_actuator_key(aircraft, process);
+        if let Some((key, &(address, offset_ns))) = key.zip(self.actuator_addresses.get(&(aircraft, process))) {
             let mut items = Vec::new();
             encode_item(aircraft, &Item::Reply(reply), &mut items);
-            let datagram = seal_datagram(&key, Header::Device { sent_ns: read_monotonic_ns() }, &items);
-            let _ = self.actuator_socket.send_to(&datagram, *address);
+            let sent_ns = read_monotonic_ns();
+            let header = Header::Device { boot: self.boot, sent_ns, echo_ns: sent_ns.saturating_add(offset_ns) };
+            let datagram = seal_datagram(&key, header, &items);
+            let _ = self.actuator_socket.send_to(&datagram, address);
         }
     }
-
-    pub fn send_physics_request(&mut self, request: &PhysicsRequest) {
-        let datagram = serde_json::to_vec(request).expect("a request has only text keys");
-        if let Some(Err(error)) = self.physics_socket.as_ref().map(|socket| socket.send(&datagram)) {
-            self.physics_error = Some(error.into());
-        }
-    }
-
-    pub fn describe_physics_failure(&self) -> String {
-        let address = self.config.external.map(|address| address.to_string()).unwrap_or_default();
-        let cause = self.physics_error.as_ref().map_or("timeout".to_owned(), |error| format!("{error:#}"));
-        format!("no valid reply from the external physics at {address}: {cause}")
-    }
-}
-
-fn connect_physics(address: SocketAddr) -> anyhow::Result<UdpSocket> {
-    let local_address: SocketAddr = match address {
-        _ if address.ip().is_loopback() => (address.ip(), 0).into(),
-        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-    };
-    UdpSocket::bind(local_address)
-        .and_then(|socket| socket.connect(address).and(socket.set_nonblocking(true)).map(|()| socket))
-        .with_context(|| format!("can't open a UDP socket to the external physics at {address}"))
 }

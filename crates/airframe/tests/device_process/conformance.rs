@@ -4,8 +4,11 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use gerrow_conformance::{TestRig, check_discrete_driver, check_surfaces_driver};
-use gerrow_law::driver::{DiscreteDriver, DriverFactory, SensorDriver, SurfacesDriver};
+use gerrow_law::driver::{
+    DiscreteDriver, DriverFactory, EffectDeclaration, SensorDriver, SignalLayout, Slot, SurfacesDriver,
+};
 use gerrow_law::{Values, create_reference_law};
+use gerrow_record::CommandAction;
 
 use crate::hosts::{AIRFRAME_HOST, Host, start_hosts};
 use crate::physics::{PhysicsState, start_physics};
@@ -16,15 +19,15 @@ struct Rig {
 }
 
 impl DriverFactory for Rig {
-    fn open_sensor(&self, _: u32, _: usize) -> io::Result<Box<dyn SensorDriver>> {
+    fn open_sensor(&self, _: &Slot, _: usize, _: &SignalLayout) -> io::Result<Box<dyn SensorDriver>> {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    fn open_surfaces(&self, _: u32, lane: usize) -> io::Result<Box<dyn SurfacesDriver>> {
+    fn open_surfaces(&self, _: &Slot, lane: usize, _: &SignalLayout) -> io::Result<Box<dyn SurfacesDriver>> {
         Ok(self.hosts[(1 + lane) % self.hosts.len()].open_surfaces_driver(lane))
     }
 
-    fn open_discrete(&self, _: u32, actuator: &str) -> io::Result<Box<dyn DiscreteDriver>> {
+    fn open_discrete(&self, _: &Slot, actuator: &str, _: &[EffectDeclaration]) -> io::Result<Box<dyn DiscreteDriver>> {
         Ok(Box::new(self.hosts[AIRFRAME_HOST].open_discrete_driver(actuator.parse().unwrap())))
     }
 }
@@ -41,13 +44,18 @@ impl TestRig for Rig {
     }
 
     fn read_output(&self) -> Option<Values> {
-        let (law, request) = (create_reference_law(), self.physics.lock().unwrap().requests.last()?.clone());
-        let fields = law.get_description().output_fields.iter();
-        Some(fields.map(|field| request["controls"][&field.name].as_f64().unwrap() as f32).collect())
+        let (law, physics) = (create_reference_law(), self.physics.lock().unwrap());
+        law.get_description()
+            .output_fields
+            .iter()
+            .map(|field| physics.server.controls.0.get(&field.name).copied())
+            .collect()
     }
 
-    fn count_releases(&self) -> u64 {
-        self.physics.lock().unwrap().requests.last().map_or(0, |request| request["release_count"].as_u64().unwrap())
+    fn count_effects(&self, actuator: &str) -> u64 {
+        let log = self.physics.lock().unwrap().server.log.clone().unwrap_or_default();
+        let actions = CommandAction::iter_all().filter(|action| action.get_actuator().get_name() == actuator);
+        actions.map(|action| log.count_executions(&action.to_string())).sum()
     }
 }
 
@@ -62,6 +70,7 @@ fn simulated_devices_keep_the_contract_on_one_host_and_on_several() {
         };
         let mut rig = Rig { hosts, physics };
         check_surfaces_driver(&mut rig, create_reference_law().get_description(), lane_count).unwrap();
-        check_discrete_driver(&mut rig).unwrap();
+        let effect = EffectDeclaration { name: "release-cargo".to_owned(), arguments: <_>::default() };
+        check_discrete_driver(&mut rig, "actuator:cargo", &effect, &Values::default()).unwrap();
     }
 }

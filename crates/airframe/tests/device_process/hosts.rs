@@ -8,9 +8,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use gerrow_airframe::*;
-use gerrow_law::create_reference_law;
-use gerrow_law::driver::*;
+use gerrow_law::discrete::*;
+use gerrow_law::driver::{DiscreteDriver, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver};
 use gerrow_law::surface::{Closure, Epoch, LaneGrant, SetpointHistory, Summary};
+use gerrow_law::{ChainRecordId, Field, Fields, LawDescription, MemoryId, create_reference_law};
+use gerrow_physics::freighter::Quantities;
 use gerrow_record::{CommandAction, Digest, Event, FRAME_NS, Frame, Process, Sequence, Topology, decode_entry};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::{Recorder, Ring};
@@ -21,17 +23,24 @@ use crate::wait::wait_until;
 pub const AIRCRAFT: u32 = 7;
 pub const AIRFRAME_HOST: usize = 0;
 
+type ProcessThread = JoinHandle<anyhow::Result<()>>;
+
 pub struct Host {
     config: DeviceProcessConfig,
     pub link: AirframeLink,
     ring: Ring,
-    thread: Option<(Arc<AtomicBool>, JoinHandle<()>)>,
+    thread: Option<(Arc<AtomicBool>, ProcessThread)>,
     _directory: tempfile::TempDir,
 }
 
 fn create_link() -> AirframeLink {
-    let memory = SharedMemory::create_private(LINK_BYTES).unwrap();
-    AirframeLink::new(memory, create_reference_law().get_description()).unwrap()
+    AirframeLink::new(SharedMemory::create_private(LINK_BYTES).unwrap())
+}
+
+/// Returns the reference law, with every quantity as a sensor field.
+pub fn create_setup() -> Arc<PhysicsSetup> {
+    let sensor_fields = Quantities::RANGES.iter().map(Field::from).collect();
+    PhysicsSetup::new(LawDescription { sensor_fields, ..create_reference_law().get_description().clone() }, None)
 }
 
 /// Starts one host with one lane, or the airframe's host and three others with a lane, a sensor and a channel each.
@@ -52,6 +61,10 @@ pub fn start_hosts<const N: usize>(external: Option<SocketAddr>) -> [Host; N] {
         };
         let placement = AircraftPlacement {
             topology,
+            version: 0,
+            replicas: [&Process::CHANNELS, topology.get_lanes()]
+                .map(|group| group.iter().copied().map(get_host).collect()),
+            leaving_replicas: None,
             airframe_host: AIRFRAME_HOST,
             hosts: topology.iter_onboard().map(|process| (process, get_host(process))).collect(),
             data_directory: directory.path().join("data/aircraft/airframe"),
@@ -84,10 +97,10 @@ impl Host {
         let (config, link, ring, flag) =
             (self.config.clone(), self.link.clone(), self.ring.clone(), is_stopping.clone());
         let run_process = move || {
-            let (law, recorder) = (create_reference_law(), Recorder::new(ring, Process::AIRFRAME));
-            DeviceProcess::new(&config, law.get_description(), recorder, |_| Ok(link.clone()))
+            let recorder = Recorder::new(ring, Process::AIRFRAME);
+            DeviceProcess::new(&config, &create_setup(), recorder, |_| Ok(link.clone()))
                 .unwrap()
-                .serve_until(&flag);
+                .serve_until(&flag, || Ok(None))
         };
         self.thread = Some((is_stopping, thread::spawn(run_process)));
     }
@@ -95,8 +108,15 @@ impl Host {
     pub fn stop_process(&mut self) {
         if let Some((is_stopping, thread)) = self.thread.take() {
             is_stopping.store(true, Ordering::Relaxed);
-            thread.join().unwrap();
+            thread.join().unwrap().unwrap();
         }
+    }
+
+    /// Returns the error with which the process ends by itself.
+    pub fn wait_for_failure(&mut self) -> String {
+        let (_, thread) = self.thread.take().unwrap();
+        wait_until("the process's end", || thread.is_finished().then_some(()));
+        thread.join().unwrap().unwrap_err().to_string()
     }
 
     /// Restarts the process with a relay on its link to the airframe's host. Returns how many of the next datagrams with an
@@ -129,7 +149,7 @@ impl Host {
     }
 
     pub fn wait_for_quantities(&self, predicate: impl Fn(&Quantities) -> bool) -> Quantities {
-        wait_until("the quantities", || self.link.read_quantities().filter(&predicate))
+        wait_until("the quantities", || Quantities::from_values(&self.link.read_quantities()?).filter(&predicate))
     }
 
     pub fn open_surfaces_driver(&self, lane: usize) -> Box<dyn SurfacesDriver> {
@@ -163,10 +183,13 @@ impl Host {
         UdpDiscreteDriver::bind_socket(config, AIRCRAFT, process).unwrap()
     }
 
-    /// Returns a new boot of the actuator of `action`.
+    /// Returns a new boot of the actuator of `action`, whose commands name the device's current memory.
     pub fn start_actuator(&self, action: CommandAction) -> Actuator {
         let driver = self.open_discrete_driver(action.get_actuator());
-        Actuator { driver, action, id: RequestId { boot: rand::random(), number: 0 } }
+        let mut actuator =
+            Actuator { driver, action, id: RequestId { boot: rand::random(), number: 0 }, memory_id: MemoryId::NONE };
+        actuator.memory_id = actuator.query_device(0).memory_id;
+        actuator
     }
 }
 
@@ -197,6 +220,7 @@ impl Lane {
             marked_through: Default::default(),
             seed: None,
             closure,
+            versions: Default::default(),
         };
         let is_answer = |grant: LaneGrant| (grant.boot, grant.answered_number) == (boot, number);
         let report = wait_until("the surface's report", || {
@@ -209,12 +233,19 @@ impl Lane {
     /// Sends an output of the last report's epoch, with the setpoint command `sequence` unless that is 0.
     pub fn send_output(&mut self, (frame, sequence): (u64, u64), output: [f32; 3], remaining_ns: i64) {
         let (report, digest) = (self.report.as_ref().unwrap(), Digest::GENESIS);
-        let command = (sequence > 0).then_some((0, Mark { sequence: Sequence(sequence), digest }));
-        let setpoints = create_reference_law().get_description().initial_setpoints;
+        let command = (sequence > 0).then_some((0, ChainRecordId { sequence: Sequence(sequence), digest }));
+        let setpoints = create_reference_law().get_description().initial_settings;
         let history = SetpointHistory::default().create_child(1, command);
         self.driver.send_actuation(&SurfacesActuation {
             fencing_token: report.grants[self.lane].unwrap().fencing_token,
-            summary: Summary { epoch: report.epoch, frame: Frame(frame), digest, setpoints, history },
+            summary: Summary {
+                epoch: report.epoch,
+                frame: Frame(frame),
+                digest,
+                setpoints,
+                history,
+                retained: <_>::default(),
+            },
             output: output.into_iter().collect(),
             deadline_ns: read_monotonic_ns() + remaining_ns,
         });
@@ -224,55 +255,68 @@ impl Lane {
 pub struct Actuator {
     driver: UdpDiscreteDriver,
     action: CommandAction,
-    pub id: RequestId,
+    id: RequestId,
+    memory_id: MemoryId,
 }
 
 impl Actuator {
     fn send_request(&mut self, sequence: u64, operation: DiscreteOperation) {
         self.id.number += 1;
-        self.driver.send_request(&DiscreteRequest { id: self.id, sequence: Sequence(sequence), operation });
+        self.driver.send_request(&DiscreteRequest {
+            id: self.id,
+            slot_version: <_>::default(),
+            memory_id: self.memory_id,
+            sequence: Sequence(sequence),
+            operation,
+        });
     }
 
-    pub fn query_device(&mut self, sequence: u64, command_boot: [u8; 8]) -> DiscreteReply {
-        let mut seen_token = None;
+    pub fn query_device(&mut self, sequence: u64) -> DiscreteReply {
         wait_until("the device's reply", || {
-            let fencing_token = seen_token.unwrap_or_default();
-            self.send_request(
-                sequence,
-                DiscreteOperation::Query { command_boot, actuated_through: Sequence(0), fencing_token },
-            );
-            let mut descriptors = [rustix::event::PollFd::new(&self.driver, rustix::event::PollFlags::IN)];
-            let _ =
-                rustix::event::poll(&mut descriptors, Some(&rustix::event::Timespec { tv_sec: 0, tv_nsec: FRAME_NS }));
-            let reply = std::iter::from_fn(|| self.driver.receive_reply()).find(|reply| reply.id == self.id)?;
-            let is_first = seen_token.replace(reply.fencing_token).is_none();
-            (!is_first || reply.status != ExecutionStatus::InProgress).then_some(reply)
+            self.send_request(sequence, DiscreteOperation::Query);
+            // The reply to an earlier request must not end the wait, or every attempt would read its predecessor's.
+            let id = self.id;
+            std::iter::from_fn(|| self.wait_for_reply()).find(|reply| reply.id == id)
         })
     }
 
-    /// Sends one actuation whose deadline is `remaining_ns` ahead, and returns the status after it.
-    pub fn send_actuation(&mut self, sequence: u64, remaining_ns: i64) -> ExecutionStatus {
+    /// Waits for at most one frame.
+    fn wait_for_reply(&mut self) -> Option<DiscreteReply> {
+        let mut descriptors = [rustix::event::PollFd::new(&self.driver, rustix::event::PollFlags::IN)];
+        let _ = rustix::event::poll(&mut descriptors, Some(&rustix::event::Timespec { tv_sec: 0, tv_nsec: FRAME_NS }));
+        self.driver.receive_reply()
+    }
+
+    /// Sends one actuation whose deadline is `remaining_ns` ahead.
+    pub fn send_execute(&mut self, sequence: u64, remaining_ns: i64) {
         let actuation = DiscreteActuation {
             digest: gerrow_record::Digest([1; 16]),
-            fencing_token: self.query_device(sequence, self.id.boot).fencing_token,
             command_id: sequence.to_string(),
-            action: self.action.to_string(),
+            effect: self.action.to_string(),
+            arguments: <_>::default(),
             bound_frame: Frame(100),
             last_frame: Frame(105),
             deadline_ns: read_monotonic_ns() + remaining_ns,
         };
         self.send_request(sequence, DiscreteOperation::Execute(actuation));
-        self.query_device(sequence, self.id.boot).status
+    }
+
+    /// The same between two queries. Returns the status after it.
+    pub fn send_actuation(&mut self, sequence: u64, remaining_ns: i64) -> ExecutionStatus {
+        self.query_device(sequence);
+        self.send_execute(sequence, remaining_ns);
+        self.query_device(sequence).status
     }
 
     /// Repeats the actuation until the device has started it, and returns the status.
     pub fn start_command(&mut self, sequence: u64) -> ExecutionStatus {
-        let is_started = |status: &ExecutionStatus| *status != ExecutionStatus::NotExecuted;
+        let is_started =
+            |status: &ExecutionStatus| !matches!(status, ExecutionStatus::Executable | ExecutionStatus::InProgress);
         wait_until("the effect's start", || Some(self.send_actuation(sequence, 5 * FRAME_NS)).filter(is_started))
     }
 
     pub fn execute_command(&mut self, sequence: u64) -> ExecutionStatus {
-        let is_confirmed = |status: &ExecutionStatus| *status != ExecutionStatus::InProgress;
+        let is_confirmed = |status: &ExecutionStatus| !matches!(status, ExecutionStatus::Applied { .. });
         wait_until("the confirmation", || Some(self.start_command(sequence)).filter(is_confirmed))
     }
 }

@@ -3,9 +3,10 @@
 use std::fs;
 use std::sync::atomic::Ordering;
 
-use gerrow_law::driver::{ExecutionStatus, Mark, SurfaceReport};
+use gerrow_law::discrete::ExecutionStatus;
+use gerrow_law::driver::{Mark, SurfaceReport};
 use gerrow_law::surface::Closure;
-use gerrow_record::{CommandAction, Digest, Sequence};
+use gerrow_record::{Digest, Sequence, reference};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use crate::TIMEOUT_NS;
@@ -91,7 +92,11 @@ fn p2_closure_from_another_host_raises_the_mark_durably_and_only_before_its_dead
     let mut hosts = start_hosts::<4>(None);
     let (mut lane, mark) = (hosts[1].start_lane(0), Mark { sequence: Sequence(3), digest: Digest([3; 16]) });
     let mut close_record = |remaining_ns: i64| {
-        lane.request_report(Some(Closure { mark, deadline_ns: read_monotonic_ns() + remaining_ns }))
+        lane.request_report(Some(Closure {
+            mark,
+            deadline_ns: read_monotonic_ns() + remaining_ns,
+            memory_id: Default::default(),
+        }))
     };
     assert_eq!(close_record(0).durable_mark, None);
     let before = close_record(TIMEOUT_NS);
@@ -113,10 +118,10 @@ fn checkpoint_of_version_1_keeps_its_effects_and_gets_a_surface() {
         host.start_process();
         let quantities = host.wait_for_quantities(|_| true);
         assert_eq!((quantities.mass_kg, quantities.running_engine_count), (58_000.0, 1.0));
-        let mut actuator = host.start_actuator(CommandAction::ReleaseCargo);
+        let mut actuator = host.start_actuator(reference::RELEASE_CARGO);
         let status = wait_until("the outcome", || {
-            Some(actuator.query_device(FIRST_RELEASE_SEQUENCE, [0; 8]).status)
-                .filter(|status| *status != ExecutionStatus::InProgress)
+            Some(actuator.query_device(FIRST_RELEASE_SEQUENCE).status)
+                .filter(|status| !matches!(status, ExecutionStatus::Applied { .. }))
         });
         assert!(matches!(status, ExecutionStatus::Executed { .. }), "{status:?}");
         assert_eq!(execute_setpoint(std::slice::from_ref(&host), sequence).executions.len() as u64, sequence);

@@ -7,7 +7,7 @@
 
 mod judgment;
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use gerrow_law::{Law, LawDescription, select_replay_law};
@@ -20,11 +20,11 @@ use crate::clocks::Clocks;
 use crate::commands::Ledger;
 use crate::context::Context;
 use crate::controllers::Controllers;
-use crate::coverage::{CoverageTracker, is_device_overrun};
+use crate::coverage::{CoverageTracker, Overflow, is_device_overrun};
 use crate::evidence::{Evidence, Sample, Vote};
 use crate::frames::Frames;
 use crate::frames::safe_state::Change;
-use crate::frames::tally::{Acceptance, Application, SurfaceMove, Tallies};
+use crate::frames::tally::{Acceptance, Application, LawSignals, SurfaceMove, Tallies};
 use crate::history::{EpochStart, History, Snapshot};
 use crate::impairments::{Kind, SECOND_NS, Span, create_span_before};
 use crate::moment::Moment;
@@ -40,7 +40,7 @@ const MAX_STOP_DURATION_NS: i64 = 15 * SECOND_NS;
 
 #[derive(Clone)]
 pub struct AircraftChecker {
-    context: Context,
+    pub(crate) context: Context,
     evidence: Evidence,
     history: History,
     frames: Frames,
@@ -53,6 +53,7 @@ pub struct AircraftChecker {
     delayed: VecDeque<RecordedEvent>,
     omissions: Omissions,
     coverage: CoverageTracker,
+    pub(crate) overflows: HashSet<Overflow>,
     tallies: Tallies,
     /// Each lane's history as of the arriving event.
     lane_histories: [Option<Frame>; 3],
@@ -99,6 +100,7 @@ impl AircraftChecker {
             delayed: VecDeque::new(),
             omissions: <_>::default(),
             coverage: CoverageTracker::new(aircraft),
+            overflows: HashSet::new(),
             tallies: <_>::default(),
             open_faults: Vec::new(),
             lane_histories: [None; 3],
@@ -123,6 +125,7 @@ impl AircraftChecker {
         self.observe_recorded(RecordedEvent {
             clock: ClockId::default(),
             aligned_ns: timed.time_ns,
+            is_alignment_ambiguous: false,
             frame_time_ns: timed.time_ns,
             timed,
         });
@@ -132,10 +135,16 @@ impl AircraftChecker {
     pub fn observe_recorded(&mut self, event: RecordedEvent) {
         if is_device_overrun(&event) {
             return;
+        } else if self.context.is_superseded(&event) {
+            return self.store_superseded_event(event);
         }
         self.judge_until(event.aligned_ns.saturating_sub(JUDGMENT_DELAY_NS));
-        let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(&event));
-        let previous_ns = self.coverage.get_last_time_ns(process).unwrap_or(i64::MIN);
+        let (process, moment) = (event.timed.process, Moment::from_event(&event));
+        if let Event::Gap { .. } = event.timed.event {
+            for author in self.context.list_ring_authors(process, event.clock.host) {
+                self.add_overflow(self.coverage.find_overflow(&event, author));
+            }
+        }
         self.coverage.observe_event(&event);
         if process == self.context.get_surface_recorder() {
             self.store_surface_event(&event.timed.event, moment);
@@ -152,28 +161,29 @@ impl AircraftChecker {
         {
             self.delayed.push_back(event.clone());
         }
-        match (event.timed.event, process.get_role()) {
-            (Event::Vote { frame, digest, parent, inputs, output, .. }, Role::Channel(index)) => {
-                self.evidence.votes[index].push_entry(frame, aligned_ns, Vote { digest, parent, inputs, output });
-            }
-            (Event::Sample { frame, values }, Role::Sensor(index)) => {
-                self.evidence.samples[index].push_entry(frame, aligned_ns, Sample { values, moment });
-            }
-            (Event::OutputAccepted { frame, digest }, _) => {
+        let Some(event) = self.store_record_evidence(event) else { return };
+        match event.timed.event {
+            Event::OutputAccepted { frame, digest } => {
                 if let Some(lane) = Process::DEVICES.iter().position(|&device| device == process) {
                     self.tallies.add_acceptance(lane, frame, Acceptance { moment, digest });
                 }
             }
-            (Event::SurfaceMoved { .. }, _) => {}
-            (Event::Checkpoint { frame, digest, output, setpoints, state }, Role::Channel(_)) => {
-                let checkpoint = Snapshot { frame, digest, output, setpoints: Some(setpoints), state: Some(state) };
-                self.history.add_checkpoint(process, checkpoint);
+            Event::Telemetry { frame, telemetry, retained } => {
+                let signals = LawSignals { telemetry, retained };
+                process.get_lane().into_iter().for_each(|lane| self.tallies.add_signals(lane, frame, signals));
             }
-            (other, _) => {
-                let event = RecordedEvent { timed: TimedEvent { event: other, ..event.timed }, ..event };
-                self.store_evidence(&event, previous_ns);
+            Event::SurfaceMoved { .. } => {}
+            _ => {
+                self.store_evidence(&event);
                 self.delayed.push_back(event);
             }
+        }
+    }
+
+    /// Excuses the absence of events in `overflow`, which may be ahead of the stream.
+    pub(crate) fn add_overflow(&mut self, overflow: Overflow) {
+        if self.overflows.insert(overflow.clone()) {
+            self.context.impairments.add_interval(overflow.0, Kind::Unrecorded, overflow.1);
         }
     }
 
@@ -186,6 +196,10 @@ impl AircraftChecker {
     /// Without a `law`, the outputs from here on are not recomputed.
     pub(crate) fn change_law(&mut self, description: &LawDescription, law: Option<Arc<dyn Law>>) {
         self.history.change_law(description, law);
+    }
+
+    pub(crate) fn deploy_law(&mut self, frame: Frame, law: Option<Arc<dyn Law>>) {
+        self.history.deploy_law(frame, law);
     }
 
     /// Returns false if the surface has stopped, and its host may be shutting down at its time `time_ns`.
@@ -249,6 +263,45 @@ impl AircraftChecker {
         report
     }
 
+    /// A peer uses the old process until it has the new configuration, so what that one sent remains evidence.
+    fn store_superseded_event(&mut self, event: RecordedEvent) {
+        let (process, moment) = (event.timed.process, Moment::from_event(&event));
+        let device = Process::DEVICES.iter().position(|&device| device == process);
+        match (&event.timed.event, process.get_lane().or(device)) {
+            (&Event::Applied { frame, digest, parent, ref output, offset_us, .. }, Some(lane)) => {
+                let (output, history, signals) = (output.clone(), None, None);
+                let application = Application { moment, digest, parent, output, offset_us, history, signals };
+                self.tallies.add_superseded_application(lane, frame, application, frame > self.last_applied);
+            }
+            (&Event::OutputAccepted { frame, digest }, Some(lane)) => {
+                self.tallies.add_superseded_acceptance(lane, frame, Acceptance { moment, digest });
+            }
+            (Event::Bound { .. } | Event::Sent { .. }, _) => self.store_evidence(&event),
+            _ => _ = self.store_record_evidence(event),
+        }
+    }
+
+    /// Returns `event`, unless it is evidence for the content of a record.
+    fn store_record_evidence(&mut self, event: RecordedEvent) -> Option<RecordedEvent> {
+        let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(&event));
+        match (event.timed.event, process.get_role()) {
+            (Event::Vote { frame, digest, parent, inputs, output, .. }, Role::Channel(index)) => {
+                self.evidence.votes[index].push_entry(frame, aligned_ns, Vote { digest, parent, inputs, output });
+            }
+            (Event::Sample { frame, values }, Role::Sensor(index)) => {
+                self.evidence.samples[index].push_entry(frame, aligned_ns, Sample { values, moment });
+            }
+            (Event::Table { content, .. }, _) => self.context.tables.insert_table(content),
+            (Event::Checkpoint { frame, digest, output, setpoints, state }, Role::Channel(_)) => {
+                let checkpoint =
+                    Snapshot { frame, digest, output, setpoints: Some(setpoints), state: Some(state), signals: None };
+                self.history.add_checkpoint(process, checkpoint);
+            }
+            (other, _) => return Some(RecordedEvent { timed: TimedEvent { event: other, ..event.timed }, ..event }),
+        }
+        None
+    }
+
     fn store_surface_event(&mut self, event: &Event, moment: Moment) {
         let safe_state = &mut self.frames.safe_state;
         match *event {
@@ -285,8 +338,7 @@ impl AircraftChecker {
         }
     }
 
-    /// `previous_ns` is the time of the process's previous event.
-    fn store_evidence(&mut self, event: &RecordedEvent, previous_ns: i64) {
+    fn store_evidence(&mut self, event: &RecordedEvent) {
         let (process, time_ns, context) = (event.timed.process, event.aligned_ns, &mut self.context);
         match (&event.timed.event, process.get_lane()) {
             (Event::HistoryJoined { history }, Some(lane)) => self.lane_histories[lane] = Some(*history),
@@ -304,17 +356,21 @@ impl AircraftChecker {
                 if let Some(lane) = process.get_lane() {
                     self.last_applied = self.last_applied.max(frame);
                     self.ledger.add_applied_frame(frame);
-                    self.tallies.add_application(
-                        lane,
-                        frame,
-                        Application { moment, digest, parent, output, offset_us, history: self.lane_histories[lane] },
-                    );
+                    let (history, signals) = (self.lane_histories[lane], None);
+                    let application = Application { moment, digest, parent, output, offset_us, history, signals };
+                    self.tallies.add_application(lane, frame, application);
                 }
             }
             Event::Sent { frame, id: None } => {
                 if let Role::Controller(index) = process.get_role() {
                     self.evidence.sends[index].push_entry(*frame, time_ns, ());
                 }
+            }
+            &Event::Moved { subject, host, slot_version } => context.move_process(subject, host, slot_version, time_ns),
+            &Event::Suspended { subject, phase } => {
+                let count = context.report.counters.entry("suspended_processes".to_owned()).or_default();
+                *count += u64::from(phase == FaultPhase::Start);
+                context.impairments.observe_suspension(subject, phase, time_ns);
             }
             Event::Fault(fault) => context.impairments.observe_fault(fault, context.topology, time_ns),
             Event::Stall { duration_us } if process == Process::AIRFRAME => {
@@ -328,15 +384,6 @@ impl AircraftChecker {
             }
             Event::SlowSync { duration_us } => {
                 context.impairments.add_interval(process, Kind::SlowSync, get_span(*duration_us));
-            }
-            Event::Gap { .. } => {
-                // One process records a host's airframes and devices.
-                let devices = Process::DEVICES.into_iter().filter(|_| process == Process::AIRFRAME);
-                for subject in devices.chain([process]) {
-                    if process != Process::AIRFRAME || context.get_host(subject) == event.clock.host {
-                        context.impairments.add_interval(subject, Kind::Unrecorded, previous_ns..=time_ns);
-                    }
-                }
             }
             Event::Unrecorded { cause, phase } => {
                 context.impairments.observe_phase(process, Kind::Unrecorded, event.clock.host, *phase, time_ns);

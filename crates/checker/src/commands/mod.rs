@@ -8,9 +8,8 @@ mod timing;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
-use gerrow_record::{
-    CommandAction, CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, RecordedEvent, Sequence,
-};
+use gerrow_law::definition::ActionRole;
+use gerrow_record::{CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, RecordedEvent, Sequence};
 
 use self::timing::Findings;
 use crate::context::Context;
@@ -18,7 +17,7 @@ use crate::moment::{MAX_ALIGNMENT_ERROR_NS, Moment};
 
 pub const MAX_EXECUTION_FRAMES: u64 = 5;
 /// The two setpoints that limit each other.
-const ENVELOPE_ACTIONS: [CommandAction; 2] = [CommandAction::SetAltitude, CommandAction::SetAirspeed];
+const ENVELOPE_ROLES: [ActionRole; 2] = [ActionRole::Altitude, ActionRole::Airspeed];
 
 #[derive(Clone)]
 struct Signature {
@@ -88,8 +87,8 @@ struct Outcome {
     is_justified: bool,
 }
 
-/// A command's rank in the order of acceptance: the run of positions, since a gateway that lost its journal repeats
-/// them, and its position in that run.
+/// A command's rank in the order of acceptance: the run of positions, which is 0 from version 5 of the record
+/// on, and its position in that run.
 type Rank = (u64, u64);
 
 #[derive(Clone, Default)]
@@ -129,7 +128,7 @@ pub struct Ledger {
     first_signed_ns: Option<i64>,
     /// Aligned time minus frame time at the edges of the gaps, in frames.
     gap_offset_frames: BTreeSet<i64>,
-    /// For `set-altitude` and `set-airspeed`, the indexes in `submitted_ids`.
+    /// For each of `ENVELOPE_ROLES`, the indexes in `submitted_ids`.
     envelope_indexes: [Vec<usize>; 2],
     /// The latest frames with a switchover or a standby's delivery.
     takeover_frames: VecDeque<Frame>,
@@ -159,7 +158,7 @@ impl Ledger {
                     self.get_command(&spec.id).accepted = Some((spec.clone(), rank));
                     let index = self.submitted_ids.len();
                     self.get_command(&spec.id).submission_index = index;
-                    if let Some(list) = ENVELOPE_ACTIONS.iter().position(|&action| action == spec.action) {
+                    if let Some(list) = ENVELOPE_ROLES.iter().position(|&role| Some(role) == spec.action.get_role()) {
                         self.envelope_indexes[list].push(index);
                     }
                     self.submitted_ids.push(spec.id.clone());
@@ -197,7 +196,8 @@ impl Ledger {
     fn assign_rank(&mut self, context: &Context, position: u64, time_ns: i64) -> Rank {
         let ((run, highest_position), previous_ns) = self.highest_rank.unwrap_or(((0, 0), time_ns));
         let impairments = &context.impairments;
-        let is_new_run = !context.are_faults_recorded()
+        let is_new_run = context.may_repeat_positions
+            && !context.are_faults_recorded()
             && position <= highest_position
             && (impairments.has_lost_disk(Process::GATEWAY, previous_ns..=time_ns)
                 || impairments.has_gap_edge(Process::GATEWAY, previous_ns..=time_ns));

@@ -1,8 +1,11 @@
 //! The clauses about a command that depend on which processes were healthy at the time.
 
-use gerrow_record::{CommandId, CommandSpec, CommandState, FRAME_NS, Frame, Process, ProcessSet};
+use gerrow_law::definition::get_definition;
+use gerrow_record::{
+    CommandAction, CommandId, CommandSpec, CommandState, FRAME_NS, Frame, Process, ProcessSet, RejectionCause,
+};
 
-use super::{Command, ENVELOPE_ACTIONS, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES, Outcome};
+use super::{Command, ENVELOPE_ROLES, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES, Outcome};
 use crate::Promise;
 use crate::clocks::SYNC_TOLERANCE_NS;
 use crate::context::{Context, get_max_delay_ns};
@@ -16,6 +19,12 @@ pub const MAX_TTL_NS: i64 = 120 * SECOND_NS;
 const MIN_HARMFUL_STALL_NS: i64 = 5 * FRAME_NS;
 /// The time that each earlier command may take. An aircraft must execute 20 a second, and can't exceed one in a frame.
 const MAX_COMMAND_INTERVAL_NS: i64 = SECOND_NS / 20;
+
+/// Eight for the rows of the largest table, and those of its command.
+const MAX_STAGING_ROUND_TRIPS: i64 = 10;
+
+/// The gateway's 100 ms, less the commit after which it records a submission.
+const MIN_PROTECTIVE_WAIT_NS: i64 = 4 * FRAME_NS;
 
 /// What one effect adds to the report.
 #[derive(Clone, Default)]
@@ -89,7 +98,11 @@ impl Ledger {
         reason: &str,
     ) {
         let was_timely = self.was_path_timely(context, id, time_ns);
-        let is_justified = state == CommandState::Refused && self.may_leave_envelope(context, id) == Some(true);
+        let is_conflict = reason.starts_with(&RejectionCause::SettingsConflict.to_string());
+        let is_justified = state == CommandState::Refused
+            && (self.may_leave_envelope(context, id) == Some(true)
+                || is_conflict && self.may_conflict(context, id)
+                || reason == RejectionCause::StagingOvertaken.to_string() && self.may_delay_protective(id, time_ns));
         let outcome =
             Outcome { aligned_ns: time_ns, frame, state, reason: reason.to_owned(), was_timely, is_justified };
         self.get_command(id).outcomes.push(outcome);
@@ -107,7 +120,8 @@ impl Ledger {
             return;
         }
         let since_ns = time_ns.saturating_sub(get_view_age_ns(context));
-        let stopped = context.impairments.find_stopped(since_ns..=time_ns);
+        // The gateway signs a waiting command just after a channel resumes, and their hosts are aligned only to within a frame.
+        let stopped = context.impairments.find_stopped(since_ns..=time_ns.saturating_add(FRAME_NS));
         let is_gateway_impaired = context.impairments.find_impaired(since_ns..=time_ns).has_any(Process::GATEWAY);
         if (stopped & ProcessSet::CHANNELS).count_members() >= 2 && !is_gateway_impaired {
             let detail = format!("the gateway signed command `{id}` while two channels were stopped");
@@ -120,11 +134,13 @@ impl Ledger {
     fn may_leave_envelope(&self, context: &Context, id: &CommandId) -> Option<bool> {
         let command = self.commands.get(id)?;
         let (submitted_ns, (spec, _)) = (command.get_submitted_ns()?, command.accepted.as_ref()?);
-        let others = &self.envelope_indexes[1 - ENVELOPE_ACTIONS.iter().position(|&action| action == spec.action)?];
+        let others =
+            &self.envelope_indexes[1 - ENVELOPE_ROLES.iter().position(|&role| Some(role) == spec.action.get_role())?];
         let others = &others[..others.partition_point(|&index| index < command.submission_index)];
         let is_outside = |other: Option<&CommandSpec>| {
-            let mut setpoints = context.initial_setpoints;
+            let mut setpoints = context.initial_settings;
             other.into_iter().chain([spec]).for_each(|spec| spec.apply_to(&mut setpoints));
+            let setpoints = setpoints.find_setpoints(get_definition());
             setpoints.airspeed_m_s < context.envelope.compute_min_airspeed_m_s(setpoints.altitude_m)
         };
         for earlier in others.iter().rev().map(|&index| &self.commands[&self.submitted_ids[index]]) {
@@ -136,6 +152,58 @@ impl Ledger {
             }
         }
         Some(is_outside(None))
+    }
+
+    /// Returns whether `validate_settings` fails for the command `id`, with some choice among the values of the other settings that
+    /// were in force or still open at its submission.
+    fn may_conflict(&self, context: &Context, id: &CommandId) -> bool {
+        const MAX_CANDIDATE_COUNT: usize = 4096;
+        let Some(command) = self.commands.get(id) else { return false };
+        let Some((submitted_ns, (spec, _))) = command.get_submitted_ns().zip(command.accepted.as_ref()) else {
+            return false;
+        };
+        let mut own = context.initial_settings;
+        spec.apply_to(&mut own);
+        let mut candidates = vec![own];
+        for action in CommandAction::iter_settings().filter(|&action| action != spec.action) {
+            let initial = candidates.clone();
+            candidates.clear();
+            let mut is_initial_possible = true;
+            for earlier in self.iter_commands_through(id) {
+                let Some((other, _)) = earlier.accepted.as_ref().filter(|(other, _)| other.action == action) else {
+                    continue;
+                };
+                is_initial_possible = !earlier.was_acknowledged_by(submitted_ns);
+                if !is_initial_possible || !earlier.was_final_by(submitted_ns) {
+                    candidates.extend(initial.iter().copied().map(|mut words| {
+                        other.apply_to(&mut words);
+                        words
+                    }));
+                }
+                if !is_initial_possible {
+                    break;
+                }
+            }
+            candidates.extend(initial.into_iter().filter(|_| is_initial_possible));
+            candidates.truncate(MAX_CANDIDATE_COUNT);
+        }
+        // The gateway records the rows with which it has found a conflict.
+        let mut settings = candidates.into_iter().filter_map(|words| context.tables.resolve_settings(words));
+        settings.any(|settings| get_definition().find_conflict(&settings).is_some())
+    }
+
+    /// Returns whether the command `id` had rows to stage, and a later protective command had waited for those by `time_ns`.
+    fn may_delay_protective(&self, id: &CommandId, time_ns: i64) -> bool {
+        let Some(command @ Command { accepted: Some((spec, _)), .. }) = self.commands.get(id) else { return false };
+        let has_waited = |later: &Command| {
+            let timeout_ns = later.get_submitted_ns().unwrap_or(time_ns).saturating_add(MIN_PROTECTIVE_WAIT_NS);
+            later.accepted.as_ref().is_some_and(|(spec, _)| spec.action.is_protective())
+                && timeout_ns <= time_ns
+                && !later.was_final_by(timeout_ns)
+        };
+        spec.get_table_digest().is_some()
+            && command.signatures.is_empty()
+            && self.submitted_ids[command.submission_index..].iter().any(|later| has_waited(&self.commands[later]))
     }
 
     /// Returns the command `id` and those that were submitted before it, newest first.
@@ -161,7 +229,9 @@ impl Ledger {
                 (start_ns, actuators) = (own_ns, actuators | spec.action.get_actuator());
                 // A backlog that the aircraft did not execute is no excuse.
                 if own_ns == submitted_ns || command.was_acknowledged_by(time_ns) {
-                    backlog_ns += MAX_COMMAND_INTERVAL_NS;
+                    let round_trip_ns = 2 * get_max_delay_ns(&context.conditions.ground_link) + FRAME_NS;
+                    let staging_ns = spec.get_table_digest().map_or(0, |_| MAX_STAGING_ROUND_TRIPS * round_trip_ns);
+                    backlog_ns += MAX_COMMAND_INTERVAL_NS + staging_ns;
                 }
             }
         }

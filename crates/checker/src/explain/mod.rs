@@ -5,7 +5,7 @@ mod selection;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use gerrow_law::{Field, Law, Values};
+use gerrow_law::{Field, FieldList, Law, Values};
 use gerrow_record::{CommandId, Event, FlightKind, Frame, Process, Record, RecordedEvent};
 use rayon::prelude::*;
 
@@ -70,7 +70,7 @@ fn format_command(record: &Record, aircraft: u32, id: &CommandId, frames: &[Fram
     }
     outcomes.extend(outcomes.is_empty().then(|| "no outcome is recorded".to_owned()));
     let heading = format!("Command `{id}` on aircraft {aircraft}: {}.", outcomes.join("; "));
-    Ok(format_lines(record, vec![heading], &coverage) + &format_timeline(&events, first_ns)?)
+    Ok(format_lines(record, vec![heading], &coverage) + &format_timeline(record, &events, first_ns)?)
 }
 
 /// Returns what happened in `frame`, which processes were silent, and why any channel was excluded at the time.
@@ -94,11 +94,17 @@ pub fn explain_frame(record: &Record, law: &Arc<dyn Law>, aircraft: u32, frame: 
             &coverage
         ));
     }
-    let report = check_events(record, law, aircraft, read_events(), Some((frame, 1)));
+    let report = check_events(record, law, aircraft, read_events, Some((frame, 1)));
     let mut headings = vec![format!("Frame {frame} of aircraft {aircraft} {}.", describe_frame(&report))];
     let silent = list_silent(record, aircraft, frame, &events, &coverage);
     headings.extend((!silent.is_empty()).then(|| format!("No sample, vote or output from {}.", join_items(silent))));
     for event in &events {
+        if let Event::Sample { frame: sample_frame, values } = &event.timed.event
+            && *sample_frame == frame
+            && let Err(error) = record.get_manifest_of(event.clock).law.validate_sample(values)
+        {
+            headings.push(format!("The sample of {} is invalid: {error}.", event.timed.process));
+        }
         if let Event::Excluded { frame: excluded_frame, subject } = event.timed.event
             && excluded_frame <= frame
         {
@@ -116,7 +122,7 @@ pub fn explain_frame(record: &Record, law: &Arc<dyn Law>, aircraft: u32, frame: 
     boundaries_ns.sort_unstable();
     let boundary_ns = boundaries_ns.get(boundaries_ns.len() / 2).copied().filter(|_| report.frames.applied > 0);
     Ok(format_lines(record, headings, &coverage)
-        + &format_timeline(&events, boundary_ns.unwrap_or(frame.get_start_ns()))?)
+        + &format_timeline(record, &events, boundary_ns.unwrap_or(frame.get_start_ns()))?)
 }
 
 /// `report` counts only the frame in question.
@@ -217,30 +223,35 @@ fn describe_dissent(events: &[RecordedEvent], subject: Process, fields: &[Field]
 }
 
 fn describe_difference(own: &Values, expected: &Values, fields: &[Field]) -> String {
-    let mut triples = own.iter().zip(expected.iter()).zip(fields);
-    match triples.find(|((own, expected), _)| own.to_bits() != expected.to_bits()) {
-        Some(((own, expected), field)) => format!("its `{}` was {own:?} and theirs {expected:?}", field.name),
+    match fields.find_difference(own, expected) {
+        Some((field, own, expected)) => format!("its `{}` was {own} and theirs {expected}", field.name),
         None => "the outputs are equal, so its state or setpoints differed".to_owned(),
     }
 }
 
-fn format_timeline(events: &[RecordedEvent], origin_ns: i64) -> Result<String> {
+fn format_timeline(record: &Record, events: &[RecordedEvent], origin_ns: i64) -> Result<String> {
     let mut lines = vec![String::new()];
     lines.extend([String::new(), format!("{:>11}  {:<17}  {:<20}  fields", "time_ms", "process", "event")]);
     for event in events {
+        let law = &record.get_manifest_of(event.clock).law;
         let (name, fields) = match &event.timed.event {
-            Event::Vote { frame, round, digest, parent, inputs, output } => {
+            Event::Vote { frame, round, digest, parent, inputs, output, .. } => {
                 let sensors: Vec<_> = (0..3).filter(|&index| inputs.samples[index].is_some()).collect();
                 let command = inputs.command.as_ref().map(|spec| format!(" command={}", spec.id)).unwrap_or_default();
-                let (reset, output) = (if inputs.reset { " reset" } else { "" }, &**output);
+                let numbers = law.output_fields.iter().zip(law.output_fields.decode_words(output));
+                let output = Vec::from_iter(
+                    numbers.map(|(field, number)| format!("{}={}", field.name, field.format_number(number))),
+                )
+                .join(", ");
+                let reset = if inputs.reset { " reset" } else { "" };
                 let fields = format!(
-                    "frame={frame} round={round} digest={digest:.8} parent={parent:.8} sensors={sensors:?}{command}{reset} output={output:?}"
+                    "frame={frame} round={round} digest={digest:.8} parent={parent:.8} sensors={sensors:?}{command}{reset} output=[{output}]"
                 );
                 ("vote".to_owned(), fields)
             }
             Event::Missed { frame, count } => ("missed".to_owned(), format!("frame={frame} count={count}")),
             other => {
-                let (name, fields) = format_fields(other)?;
+                let (name, fields) = format_fields(other, law)?;
                 (name, format_pairs(&fields)?)
             }
         };

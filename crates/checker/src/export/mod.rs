@@ -5,6 +5,9 @@
 //! same order on any machine.
 
 mod mcap;
+mod naming;
+mod replay;
+mod signals;
 
 use std::collections::VecDeque;
 use std::io::Write;
@@ -12,15 +15,21 @@ use std::ops::Range;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use anyhow::Result;
+use gerrow_law::LawDescription;
 use gerrow_record::{Event, Process, Record, RecordedEvent};
 use serde_json::json;
 
 pub use self::mcap::export_mcap;
+pub use self::replay::ReplayExport;
+pub(crate) use self::replay::ReplayedRecord;
+use self::signals::decode_signals;
 use crate::Coverage;
 use crate::coverage::visit_events;
 
 const WORKER_COUNT: usize = 32;
 const BATCH_BYTES: usize = 256 << 10;
+/// Four times the execution window, after which a request starts no effect.
+const MAX_EFFECT_AGE_NS: i64 = 24 * gerrow_record::FRAME_NS;
 
 /// Formatted events, in one of the formats.
 trait Batch: Default + Send {
@@ -34,6 +43,23 @@ impl Batch for Vec<u8> {
         self.push(b'\n');
         Ok(self.len())
     }
+}
+
+/// Lines in which each sample and output is an object with the law's field names.
+#[derive(Default)]
+struct NamedLines(Vec<u8>);
+
+impl Batch for NamedLines {
+    fn push_line(&mut self, record: &Record, _: u32, event: &RecordedEvent, line: &[u8]) -> Result<usize> {
+        naming::append_named_line(&mut self.0, line, &record.get_manifest_of(event.clock).law, naming::Nulls::Kept)?;
+        self.0.push(b'\n');
+        Ok(self.0.len())
+    }
+}
+
+/// Like [`export_jsonl`], with objects in place of the arrays of values.
+pub fn export_named_jsonl(record: &Record, aircraft: Range<u32>, mut output: impl Write) -> Result<Coverage> {
+    consume_batches(record, aircraft, |NamedLines(text)| Ok(output.write_all(&text)?))
 }
 
 /// Writes one JSON object a line for each event of `aircraft`. Returns what the record lacks.
@@ -77,23 +103,39 @@ fn produce_batches<B: Batch>(
     let (mut batch, mut coverage, mut tagged, mut line) = (B::default(), Coverage::default(), Vec::new(), Vec::new());
     for aircraft in share {
         let mut latest_ns = i64::MIN;
-        coverage.merge_coverage(visit_events(aircraft, record.read_aircraft(aircraft), |event| {
+        let mut write_event = |mut event: RecordedEvent| {
             // The alignment of a drifting host moves its events back a little from one block to the next.
             latest_ns = latest_ns.max(event.aligned_ns);
-            let event = RecordedEvent { aligned_ns: latest_ns, ..convert_effect(event) };
+            event.aligned_ns = latest_ns;
             let line_count = if let Event::Missed { count, .. } = event.timed.event { count } else { 1 };
             for index in 0..line_count {
                 serialize_tagged(&event.timed.event, index, &mut tagged)?;
+                decode_signals(&event.timed.event, &record.get_manifest_of(event.clock).law, &mut tagged)?;
                 format_line(aircraft, &event, &tagged, &mut line)?;
                 if batch.push_line(record, aircraft, &event, &line)? >= BATCH_BYTES {
                     send_batch(std::mem::take(&mut batch))?;
                 }
             }
-            Ok(())
+            anyhow::Ok(())
+        };
+        let mut pending = VecDeque::new();
+        coverage.merge_coverage(visit_events(aircraft, record.read_aircraft(aircraft), |event| {
+            let due_ns = event.aligned_ns.saturating_sub(MAX_EFFECT_AGE_NS);
+            insert_event(&mut pending, event);
+            std::iter::from_fn(|| pending.pop_front_if(|event| event.aligned_ns < due_ns))
+                .try_for_each(&mut write_event)
         })?);
+        pending.into_iter().try_for_each(write_event)?;
     }
     send_batch(batch)?;
     Ok(coverage)
+}
+
+/// The airframe dates an effect by its request, and can have recorded later events before it.
+fn insert_event(pending: &mut VecDeque<RecordedEvent>, event: RecordedEvent) {
+    let is_later = |other: &RecordedEvent| other.clock == event.clock && other.timed.time_ns > event.timed.time_ns;
+    let index = matches!(event.timed.event, Event::Effect { .. }).then(|| pending.iter().position(is_later));
+    pending.insert(index.flatten().unwrap_or(pending.len()), convert_effect(event));
 }
 
 /// A discrete device's effect is shown as the execution by its actuator.
@@ -114,7 +156,7 @@ fn serialize_tagged(event: &Event, index: u64, tagged: &mut Vec<u8>) -> serde_js
         Event::Missed { frame, .. } => write!(tagged, r#"{{"missed":{{"frame":{}}}}}"#, *frame + index),
         Event::Submitted { spec, position } => {
             // Through text, because `json!` would widen the value to 64 bits and show digits that it does not have.
-            let (id, value) = (json!(spec.id), serde_json::to_string(&spec.value)?);
+            let (id, value) = (json!(spec.id), spec.format_value());
             let action = spec.action;
             write!(tagged, r#"{{"submitted":{{"id":{id},"action":"{action}","value":{value},"order":{position}}}}}"#)
         }
@@ -137,9 +179,10 @@ fn split_tagged(tagged: &[u8]) -> (&[u8], &[u8]) {
 }
 
 /// Returns the name and the fields of an event's first line.
-pub(crate) fn format_fields(event: &Event) -> serde_json::Result<(String, String)> {
+pub(crate) fn format_fields(event: &Event, law: &LawDescription) -> serde_json::Result<(String, String)> {
     let mut tagged = Vec::new();
     serialize_tagged(event, 0, &mut tagged)?;
+    decode_signals(event, law, &mut tagged)?;
     let (name, fields) = split_tagged(&tagged);
     Ok((String::from_utf8_lossy(name).into_owned(), String::from_utf8_lossy(fields).into_owned()))
 }

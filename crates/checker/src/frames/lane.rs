@@ -14,6 +14,8 @@ pub struct Lane {
     next: Option<Frame>,
     /// The first frame that needs an outcome, if the lane has recorded none.
     first_due: Option<Frame>,
+    /// The frame in which the surface first fenced its current boot.
+    fence_frame: Option<Frame>,
     /// Since the last outcome.
     has_gap: bool,
     has_restarted: bool,
@@ -21,6 +23,9 @@ pub struct Lane {
     surface_base: Option<Frame>,
     /// Where it last started.
     host: Option<u32>,
+    /// Of its last move, and of the last move before its last start.
+    slot_version: u64,
+    started_slot_version: u64,
     /// It has applied no output since it last started.
     is_recovering: bool,
 }
@@ -31,10 +36,13 @@ impl Lane {
             process,
             next: None,
             first_due: None,
+            fence_frame: None,
             has_gap: false,
             has_restarted: false,
             surface_base: None,
             host: None,
+            slot_version: 0,
+            started_slot_version: 0,
             is_recovering: true,
         }
     }
@@ -51,10 +59,15 @@ impl Lane {
         self.has_gap = true;
     }
 
+    pub fn mark_move(&mut self, slot_version: u64) {
+        self.slot_version = self.slot_version.max(slot_version);
+    }
+
     /// A lane resumes marking where its host's flight record ends, and that record does not move with it.
     pub fn mark_restart(&mut self, host: u32) {
         self.has_gap |= self.host.replace(host).is_some_and(|previous| previous != host);
-        (self.has_restarted, self.is_recovering) = (true, true);
+        self.has_gap |= std::mem::replace(&mut self.started_slot_version, self.slot_version) < self.slot_version;
+        (self.has_restarted, self.is_recovering, self.fence_frame) = (true, true, None);
     }
 
     pub fn mark_surface_start(&mut self, base: Frame) {
@@ -62,8 +75,15 @@ impl Lane {
     }
 
     /// The lane's request has told the surface its last frame, unless it has lost its record.
-    pub fn mark_fence(&mut self) {
+    pub fn mark_fence(&mut self, frame: Frame) {
         self.surface_base.take_if(|_| !self.has_gap);
+        self.fence_frame.get_or_insert(frame);
+    }
+
+    /// A lane without a record can't know what an earlier boot did up to the fence, or in the next frame with a clock that
+    /// was ahead, and must not mark those frames.
+    fn get_first_due(&self) -> Option<Frame> {
+        Some(self.first_due?.max(self.fence_frame.map_or(Frame(0), |frame| frame + 2)))
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -72,9 +92,9 @@ impl Lane {
 
     pub fn judge_applied(&mut self, context: &mut Context, frame: Frame, time_ns: i64) {
         self.is_recovering = false;
-        self.next = self.next.or(self.first_due.map(|first| first.min(frame)));
+        self.next = self.next.or(self.get_first_due().map(|first| first.min(frame)));
         self.judge_outcome(context, frame..frame + 1, "applied", time_ns);
-        self.mark_fence();
+        self.mark_fence(frame);
     }
 
     pub fn judge_missed(&mut self, context: &mut Context, frames: Range<Frame>, time_ns: i64) {
@@ -101,7 +121,7 @@ impl Lane {
 
     /// `end` is the end of the window, and `end_ns` that of the record. The window's last frame may not have ended.
     pub fn judge_remainder(&self, context: &mut Context, end: Frame, end_ns: i64) {
-        if let Some(next) = self.next.or(self.first_due).filter(|&next| next + 1 < end)
+        if let Some(next) = self.next.or(self.get_first_due()).filter(|&next| next + 1 < end)
             && !context.impairments.find_stopped(end_ns..=end_ns).has_any(self.process)
         {
             self.judge_skipped(context, next..end);

@@ -83,7 +83,8 @@ pub fn collect_edges_ns(context: &Context, span: Span) -> BTreeSet<i64> {
 
 pub fn find_cause(context: &Context, span: Span) -> MissCause {
     let intervals = context.impairments.iter_intervals(span.clone());
-    let mut faults = intervals.filter(|interval| !matches!(interval.kind, Kind::SlowSync | Kind::Unrecorded));
+    let mut faults = intervals
+        .filter(|interval| !matches!(interval.kind, Kind::SlowSync | Kind::Unrecorded) && !interval.is_suspension());
     let is_down = |fault: &&Interval| fault.kind != Kind::Degradation && has_overlap(&get_down_span(fault), &span);
     if !context.has_frame_path(faults.clone().filter(is_down).map(|fault| fault.process).collect()) {
         MissCause::Unavoidable

@@ -112,7 +112,11 @@ impl Frames {
         let run = self.unchecked_runs.iter().find(|run| run.end > frames.start)?;
         let frame = Some(run.start.max(frames.start)).filter(|frame| frames.contains(frame))?;
         let aligned_ns = *self.get_span(frame..frame + 1).start();
-        Some((frame, Moment { clock: None, time_ns: aligned_ns, aligned_ns }))
+        Some((frame, Moment::from_aligned_ns(aligned_ns)))
+    }
+
+    pub fn is_in_window(&self, aligned_ns: i64) -> bool {
+        self.has_window && self.counted.as_ref().is_some_and(|window| window.contains(&self.get_frame_at(aligned_ns)))
     }
 
     pub fn get_frame_at(&self, aligned_ns: i64) -> Frame {

@@ -225,7 +225,12 @@ impl Entry {
         let (relation, time_ns) = match is_due {
             false => ("only", elapsed_ns),
             true if is_overdue(context, last_stamp, self.stamp, max_delay_ns) => ("as late as", running_ns),
-            true => return,
+            true => {
+                let without_stalls = Stamp { stalled_ns: last_stamp.stalled_ns, ..self.stamp };
+                context.report.overruns.safe_state +=
+                    u64::from(is_overdue(context, last_stamp, without_stalls, max_delay_ns));
+                return;
+            }
         };
         let (time_ms, expected_ms) = (time_ns / 1_000_000, TIMEOUT_NS / 1_000_000);
         let detail =

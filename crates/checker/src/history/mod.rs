@@ -10,7 +10,7 @@ mod ancestry;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use gerrow_law::{Law, LawDescription, Setpoints, Values};
+use gerrow_law::{FieldList, Law, LawDescription, ResetBase, SettingWords, Values};
 use gerrow_record::{CommandSpec, Digest, Frame, Inputs, Process, ProcessSet};
 
 use self::ancestry::LastOutput;
@@ -18,10 +18,15 @@ pub use self::ancestry::{Advance, EpochStart};
 use crate::Promise;
 use crate::context::Context;
 use crate::evidence::{Evidence, Subject, Vote};
+use crate::export::ReplayedRecord;
+use crate::frames::tally::LawSignals;
 use crate::impairments::{Kind, SECOND_NS};
 
 /// How far back the base of an epoch can be and still be compared with its record.
 const MAX_RECORD_COUNT: usize = 128;
+
+/// A channel records its tables once a minute.
+const MAX_TABLE_AGE_NS: i64 = 65 * SECOND_NS;
 
 /// The law's situation after one record.
 #[derive(Clone, Default, PartialEq)]
@@ -29,8 +34,10 @@ pub struct Snapshot {
     pub frame: Frame,
     pub digest: Digest,
     pub output: Values,
-    pub setpoints: Option<Setpoints>,
+    pub setpoints: Option<SettingWords>,
     pub state: Option<Vec<u8>>,
+    /// `None` unless the checker has recomputed the record.
+    pub signals: Option<LawSignals>,
 }
 
 /// A setpoint command, with the frame and the time of the record that carries it.
@@ -54,6 +61,8 @@ struct Node {
 pub struct History {
     /// `None` while the record is of a law that this binary lacks.
     law: Option<Arc<dyn Law>>,
+    /// The laws of later deployments, each with the frame of its first output.
+    deployed_laws: VecDeque<(Frame, Option<Arc<dyn Law>>)>,
     genesis: Node,
     /// The latest records that a lane applied, and their ancestors. A parent precedes its children.
     records: VecDeque<Node>,
@@ -77,6 +86,7 @@ impl History {
         Self {
             genesis: create_genesis(law.get_description(), Some(law.as_ref())),
             law: Some(law),
+            deployed_laws: VecDeque::new(),
             records: VecDeque::new(),
             last_output: LastOutput::NONE,
             last_setpoint_frame: Frame(0),
@@ -96,6 +106,11 @@ impl History {
         self.law = law;
     }
 
+    /// As [`Self::change_law`], from `frame` on, for a law with the same declaration.
+    pub fn deploy_law(&mut self, frame: Frame, law: Option<Arc<dyn Law>>) {
+        self.deployed_laws.push_back((frame, law));
+    }
+
     pub fn get_forgotten_through(&self) -> Option<Frame> {
         self.forgotten_through
     }
@@ -103,6 +118,11 @@ impl History {
     /// Returns whether the record `digest` is already judged, or is older than all that are kept.
     pub fn has_passed(&self, frame: Frame, digest: Digest) -> bool {
         Some(frame) <= self.forgotten_through || self.find_node(digest).is_some()
+    }
+
+    /// Returns `None` unless the record `digest` was recomputed.
+    pub fn find_signals(&self, digest: Digest) -> Option<&LawSignals> {
+        self.find_node(digest)?.snapshot.signals.as_ref()
     }
 
     pub fn add_checkpoint(&mut self, channel: Process, checkpoint: Snapshot) {
@@ -139,7 +159,9 @@ impl History {
         }
         match self.records.iter_mut().rfind(|node| node.snapshot.digest == digest) {
             Some(node) if base.output.is_empty() => node.snapshot.setpoints = base.setpoints,
-            Some(node) => node.snapshot = Snapshot { state: node.snapshot.state.take(), ..base },
+            Some(node) => {
+                node.snapshot = Snapshot { state: node.snapshot.state.take(), signals: node.snapshot.signals, ..base }
+            }
             None if known.is_none() => self.push_node(Node { snapshot: base, ..<_>::default() }),
             None => {}
         }
@@ -154,6 +176,10 @@ impl History {
         vote: Option<&Vote>,
         parent: Option<Digest>,
     ) -> bool {
+        while let Some((_, law)) = self.deployed_laws.pop_front_if(|(frame, _)| *frame <= subject.frame) {
+            self.records.iter_mut().chain([&mut self.genesis]).for_each(|node| node.snapshot.state = None);
+            (self.law, self.checkpoints) = (law, <_>::default());
+        }
         let is_due = |(base, time_ns): &mut (Snapshot, i64)| {
             base.frame < subject.frame
                 || Some(base.digest) == parent
@@ -216,6 +242,17 @@ impl History {
                 }
             }
         }
+        let span = aligned_ns.saturating_sub(MAX_TABLE_AGE_NS)..=aligned_ns.saturating_add(SECOND_NS / 2);
+        if let Some(settings) = node.snapshot.setpoints.filter(|_| self.law.is_some())
+            && context.tables.resolve_settings(settings).is_none()
+            && !context.impairments.find_affected(&[Kind::Unrecorded], span).has_any(ProcessSet::CHANNELS)
+        {
+            context.add_violation(
+                Promise::P1,
+                frame,
+                "no channel has recorded the rows of the record's table".to_owned(),
+            );
+        }
         let is_recomputed = node.snapshot.state.is_some();
         self.push_node(node);
         is_recomputed
@@ -240,21 +277,51 @@ impl History {
         mut next_state: Vec<u8>,
     ) -> Result<(), String> {
         let Some(parent_setpoints) = parent.setpoints else { return Ok(()) };
-        let setpoints = record.setpoints.insert(parent_setpoints);
+        let resuming_law = self.law.as_ref().filter(|_| inputs.reset).map(|law| law.get_description());
+        let parent_setpoints = resuming_law.map_or(parent_setpoints, |law| law.resume_settings(parent.setpoints));
+        let setpoints = record.setpoints.insert(parent_setpoints.lose_tables(if inputs.reset {
+            inputs.lost_table_mask
+        } else {
+            0
+        }));
         inputs.command.iter().for_each(|command| command.apply_to(setpoints));
-        let Some(law) = &self.law else { return Ok(()) };
+        let Some((law, settings)) = self.law.as_ref().zip(context.tables.resolve_settings(*setpoints)) else {
+            return Ok(());
+        };
+        if let Some(CommandSpec { id, .. }) = &inputs.command
+            && let Some(conflict) = law.get_description().definition.find_conflict(&settings)
+        {
+            return Err(format!("the record carries command `{id}`, which validate_settings refuses: {conflict}"));
+        }
         let describe_error = |error| format!("the record was voted, but recomputing it fails: {error}");
-        let last_output = if context.resets_to_safe_output { &self.genesis.snapshot.output } else { &parent.output };
-        let reset_setpoints =
-            if law.get_description().resets_with_new_setpoint() { *setpoints } else { parent_setpoints };
-        let reset_state = inputs.reset.then(|| law.initialize_state(last_output, &reset_setpoints));
+        let retained = inputs.retained.as_deref().copied().unwrap_or_default();
+        if inputs.reset && parent.signals.is_some_and(|expected| expected.retained != retained) {
+            return Err("the reset starts from another retained state than its parent's".to_owned());
+        }
+        let reset_state = inputs.reset.then(|| {
+            if law.get_description().resets_with_new_setpoint() && context.resets_to_safe_output {
+                let base = ResetBase { retained, age_frames: record.frame.count_since(parent.frame) };
+                return Ok(base.compute_reset(&**law, &inputs.samples, &settings, &mut next_state)?.0);
+            }
+            let last_output =
+                if context.resets_to_safe_output { &self.genesis.snapshot.output } else { &parent.output };
+            law.initialize_state(last_output, &parent_setpoints.into())
+        });
         let reset_state = reset_state.transpose().map_err(describe_error)?;
         let Some(state) = reset_state.as_ref().or(parent.state.as_ref()) else { return Ok(()) };
-        let step = law.compute_step(state, &inputs.samples, setpoints, &mut next_state).map_err(describe_error)?;
+        let step = law.compute_step(state, &inputs.samples, &settings, &mut next_state).map_err(describe_error)?;
         if step.output != record.output {
             return Err(describe_difference(law.as_ref(), &record.output, &step.output));
         }
-        record.state = Some(next_state);
+        let signals = LawSignals { telemetry: step.telemetry, retained: step.retained };
+        (record.state, record.signals) = (Some(next_state), Some(signals));
+        if let Some(export) = &context.export {
+            let (aircraft, parent, step) = (context.aircraft, parent.digest, &step);
+            export.write_record(
+                &**law,
+                &ReplayedRecord { aircraft, parent, parent_state: state, inputs, step, result: record },
+            );
+        }
         Ok(())
     }
 
@@ -273,18 +340,18 @@ impl History {
 }
 
 fn describe_difference(law: &dyn Law, applied: &Values, recomputed: &Values) -> String {
-    let fields = applied.iter().zip(recomputed.iter()).zip(&law.get_description().output_fields);
-    match fields.into_iter().find(|((applied, recomputed), _)| applied.to_bits() != recomputed.to_bits()) {
-        Some(((applied, recomputed), field)) => {
-            format!("output field `{}` was applied as {applied:?} and recomputes to {recomputed:?}", field.name)
+    match law.get_description().output_fields.find_difference(applied, recomputed) {
+        Some((field, applied, recomputed)) => {
+            format!("output field `{}` was applied as {applied} and recomputes to {recomputed}", field.name)
         }
         None => format!("the applied output has {} fields and the law's has {}", applied.len(), recomputed.len()),
     }
 }
 
 fn create_genesis(description: &LawDescription, law: Option<&dyn Law>) -> Node {
-    let (output, setpoints) = (description.safe_output.clone(), description.initial_setpoints);
-    let state = law.and_then(|law| law.initialize_state(&output, &setpoints).ok());
-    let snapshot = Snapshot { frame: Frame(0), digest: Digest::GENESIS, output, setpoints: Some(setpoints), state };
+    let (output, setpoints) = (description.safe_output.clone(), description.initial_settings);
+    let state = law.and_then(|law| law.initialize_state(&output, &setpoints.into()).ok());
+    let snapshot =
+        Snapshot { frame: Frame(0), digest: Digest::GENESIS, output, setpoints: Some(setpoints), state, signals: None };
     Node { snapshot, ..<_>::default() }
 }

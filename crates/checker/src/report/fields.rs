@@ -229,6 +229,7 @@ define_counts!(CommandCounts {
 });
 define_counts!(Overruns { sum: lost_or_refused, first_binding, rejoin, safe_state; max: ; });
 define_counts!(Failures { sum: f1, f2, f3; max: ; });
+define_counts!(Changes { sum: requested, completed, moved_processes; max: ; });
 define_counts!(Datagrams { sum: sent, dropped; max: ; });
 define_counts!(Totals {
     sum: aircraft, healthy_channels_excluded, exclusions, readmissions, switchovers, faults_injected, faults_skipped;
@@ -247,6 +248,15 @@ pub struct Commands {
 pub struct CpuUsage {
     pub computers: f64,
     pub total: f64,
+}
+
+/// The mean for one aircraft, in IP bytes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GroundLinkUsage {
+    pub kbit_s_from_aircraft: f64,
+    pub kbit_s_to_aircraft: f64,
+    /// Of both directions.
+    pub packets_per_s: f64,
 }
 
 /// What happened in one second of the measured interval.

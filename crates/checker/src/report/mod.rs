@@ -14,7 +14,7 @@ const REPORT_VERSION: u32 = 2;
 pub(crate) const MAX_LIST_LENGTH: usize = 1000;
 const MAX_TIMELINE_SECONDS: usize = 20_000;
 
-/// `docs/record.md` describes each field.
+/// `docs/reference/record.md` describes each field.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub version: u32,
@@ -37,6 +37,8 @@ pub struct Report {
     #[serde(flatten)]
     pub totals: Totals,
     pub datagrams: Datagrams,
+    pub changes: Changes,
+    pub ground_link: GroundLinkUsage,
     pub cpu_us_per_aircraft_frame: CpuUsage,
     pub overruns: Overruns,
     pub failures: Failures,
@@ -70,6 +72,8 @@ impl Default for Report {
             rejoin_frames: <_>::default(),
             totals: <_>::default(),
             datagrams: <_>::default(),
+            changes: <_>::default(),
+            ground_link: <_>::default(),
             cpu_us_per_aircraft_frame: <_>::default(),
             overruns: <_>::default(),
             failures: <_>::default(),
@@ -119,6 +123,7 @@ impl Report {
         self.commands.counts.merge_counts(&other.commands.counts);
         self.totals.merge_counts(&other.totals);
         self.datagrams.merge_counts(&other.datagrams);
+        self.changes.merge_counts(&other.changes);
         self.overruns.merge_counts(&other.overruns);
         self.failures.merge_counts(&other.failures);
         self.frame_latency_us.merge_histogram(&other.frame_latency_us);
@@ -127,6 +132,7 @@ impl Report {
         merge_maps(&mut self.trigger_points, other.trigger_points);
         merge_maps(&mut self.notes, other.notes);
         merge_maps(&mut self.counters, other.counters);
+        self.update_ground_link();
         self.first_difference = self.first_difference.take().into_iter().chain(other.first_difference).min();
         other.faults.iter().enumerate().for_each(|(index, entry)| self.add_fault_entry(index, entry));
         for (index, second) in other.timeline {
@@ -234,11 +240,29 @@ impl Report {
         } else if let Some(index) = parse_entry("faults.skipped.") {
             add_to(&mut self.get_fault_entry(index).skipped);
             add_to(&mut self.totals.faults_skipped);
+        } else if name == "changes.requested" {
+            add_to(&mut self.changes.requested);
+        } else if name == "changes.completed" {
+            add_to(&mut self.changes.completed);
         } else if name == "datagrams.sent" {
             add_to(&mut self.datagrams.sent);
         } else if name == "datagrams.dropped" {
             add_to(&mut self.datagrams.dropped);
+        } else if name.starts_with("ground_link.") {
+            self.update_ground_link();
         }
+    }
+
+    fn update_ground_link(&mut self) {
+        let [from_bytes, to_bytes, packet_count, duration_us] =
+            ["bytes_from_aircraft", "bytes_to_aircraft", "packets", "duration_us"]
+                .map(|name| self.counters.get(&format!("ground_link.{name}")).map_or(0.0, |&count| count as f64));
+        let duration_s = duration_us.max(1.0) / 1e6;
+        self.ground_link = GroundLinkUsage {
+            kbit_s_from_aircraft: from_bytes * 8e-3 / duration_s,
+            kbit_s_to_aircraft: to_bytes * 8e-3 / duration_s,
+            packets_per_s: packet_count / duration_s,
+        };
     }
 
     pub(crate) fn update_second(&mut self, index: u64, update: impl FnOnce(&mut Second)) {

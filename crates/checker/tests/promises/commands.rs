@@ -193,8 +193,8 @@ fn p2_setpoint_may_expire_only_when_the_law_failed_on_two_channels() {
         let event = Event::LawFailed { frame: Frame(frame), reason: "NaN".to_owned() };
         flight.add_event(Process::CHANNELS[channel], frame, 150, event);
     };
-    let mut setpoint = create_flight(CommandAction::SetHeading, Some(1.0));
-    let mut release = create_flight(CommandAction::ReleaseCargo, None);
+    let mut setpoint = create_flight(reference::SET_HEADING, 1.0.into());
+    let mut release = create_flight(reference::RELEASE_CARGO, <_>::default());
     for (channel, frame) in [(0, 1690), (1, 1701), (1, 1702), (2, 1702)] {
         setpoint.assert_violation(P2, "while all that it needed was up");
         [&mut setpoint, &mut release].into_iter().for_each(|flight| add_law_failure(flight, channel, frame));
@@ -218,7 +218,7 @@ fn p3_reused_id_is_not_acknowledged_for_the_earlier_command() {
     let mut flight = Flight::new();
     flight.manifest.kind = FlightKind::Up;
     flight.add_event(Process::GATEWAY, 1600, 0, Event::Started { pid: 2 });
-    let spec = CommandSpec { action: CommandAction::CutFuelValve, ..create_release("drop") };
+    let spec = CommandSpec { action: reference::CUT_FUEL_VALVE, ..create_release("drop") };
     flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { spec, position: 1 });
     flight.add_event(Process::CLIENT, 1750, 0, create_report("drop", CommandState::Refused));
     flight.assert_clean();
@@ -304,11 +304,7 @@ fn p3_stalled_computer_excuses_the_first_binding_only_if_it_was_needed() {
 #[test]
 fn p3_order_holds_across_actuators() {
     let mut flight = Flight::new();
-    flight.add_command(
-        &CommandSpec { action: CommandAction::CutFuelValve, ..create_release("cut") },
-        2,
-        DROP_FRAME - 10,
-    );
+    flight.add_command(&CommandSpec { action: reference::CUT_FUEL_VALVE, ..create_release("cut") }, 2, DROP_FRAME - 10);
     flight.assert_violation(P3, "`cut` executed before `drop`");
     flight.add_fault("clock:step", Process::CARGO, DROP_FRAME - 20..DROP_FRAME + 20);
     flight.assert_clean();
@@ -319,8 +315,10 @@ fn p5_gateway_signs_nothing_for_one_healthy_channel() {
     let mut flight = Flight::with_missed(1600..1900, true);
     Process::CHANNELS[..2].iter().for_each(|&channel| flight.add_fault("pause", channel, 1600..1900));
     flight.assert_clean();
-    let signed = Event::Signed { spec: create_release("blind"), sequence: Sequence(9), expiry: Frame(1900) };
-    flight.add_event(Process::GATEWAY, 1850, 0, signed);
+    let create_signed = |id| Event::Signed { spec: create_release(id), sequence: Sequence(9), expiry: Frame(1900) };
+    flight.add_event(Process::GATEWAY, 1899, 16_000, create_signed("at-the-resumption"));
+    flight.assert_clean();
+    flight.add_event(Process::GATEWAY, 1898, 0, create_signed("blind"));
     flight.assert_violation(P5, "while two channels were stopped");
 }
 
@@ -362,7 +360,7 @@ fn p3_holds_with_one_wrong_clock_and_one_partitioned_computer() {
     let mut flight = Flight::new();
     flight.add_fault("clock:step", Process::CHANNELS[0], 1480..1520);
     flight.add_fault("partition", CONTROLLERS[1], 1450..1451);
-    let cut = CommandSpec { action: CommandAction::CutFuelValve, ..create_release("cut") };
+    let cut = CommandSpec { action: reference::CUT_FUEL_VALVE, ..create_release("cut") };
     flight.add_command(&cut, 2, DROP_FRAME - 10);
     flight.assert_violation(P3, "`cut` executed before `drop`");
     flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).time_ns += 20 * FRAME_NS;
@@ -399,9 +397,9 @@ fn p2_failure_at_a_users_device_needs_a_delivery() {
 /// The minimum airspeed is 105 m/s at the initial altitude, and 110 m/s at that of `climb`.
 #[test]
 fn p2_setpoint_may_be_refused_only_outside_the_envelope_at_the_current_or_an_open_setpoint() {
-    let create_flight = |airspeed_m_s, frame| {
+    let create_flight = |airspeed_m_s: f32, frame| {
         let mut flight = Flight::new();
-        let spec = CommandSpec { id: create_id("slow"), action: CommandAction::SetAirspeed, value: Some(airspeed_m_s) };
+        let spec = CommandSpec { id: create_id("slow"), action: reference::SET_AIRSPEED, value: airspeed_m_s.into() };
         flight.add_event(Process::CLIENT, frame, 500, Event::Submitted { spec, position: 2 });
         flight.add_event(Process::CLIENT, frame, 600, create_report("slow", CommandState::Refused));
         flight
@@ -427,7 +425,7 @@ fn p3_first_binding_needs_no_gateway_even_if_its_version_expires() {
 
 #[test]
 fn p3_order_at_one_actuator_does_not_rely_on_the_clocks() {
-    for (action, is_same_actuator) in [(CommandAction::ReleaseCargo, true), (CommandAction::CutFuelValve, false)] {
+    for (action, is_same_actuator) in [(reference::RELEASE_CARGO, true), (reference::CUT_FUEL_VALVE, false)] {
         let mut flight = Flight::new();
         flight.add_fault("clock:step", Process::CARGO, 1480..1520);
         flight.add_command(&CommandSpec { action, ..create_release("next") }, 2, DROP_FRAME - 10);
@@ -438,7 +436,7 @@ fn p3_order_at_one_actuator_does_not_rely_on_the_clocks() {
 #[test]
 fn p1_gateway_that_lost_its_disk_signs_only_what_was_submitted() {
     let mut flight = Flight::new();
-    let spec = CommandSpec { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(3500.0) };
+    let spec = CommandSpec { id: create_id("climb"), action: reference::SET_ALTITUDE, value: 3500.0.into() };
     flight.add_event(Process::CLIENT, 1010, 0, Event::Submitted { spec: spec.clone(), position: 0 });
     flight.add_fault("kill:empty", Process::GATEWAY, 1020..1030);
     flight.assert_clean();

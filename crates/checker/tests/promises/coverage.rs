@@ -203,11 +203,15 @@ fn added_host_leaves_the_whole_flight_checked() {
     assert_eq!((frames.applied, commands.counts.acknowledged), (990, 2));
 }
 
-/// Commit 829db40 simulated this flight, and reported these counts for it.
+/// The commits 829db40 and b92710e simulated this flight, and reported these counts for it.
 #[test]
-fn version_3_record_opens_whole_before_and_after_an_upgrade() {
-    let (directory, fixture) =
-        (tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/record-v3"));
+fn released_records_open_whole_before_and_after_an_upgrade() {
+    [3, 4].into_iter().for_each(assert_fixture_opens_whole);
+}
+
+fn assert_fixture_opens_whole(version: u8) {
+    let directory = tempdir().unwrap();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/record-v{version}"));
     fs::create_dir_all(directory.path().join("record/aircraft-0")).unwrap();
     for path in Record::list_files(&fixture, None).unwrap() {
         fs::copy(fixture.join(&path), directory.path().join(&path)).unwrap();
@@ -219,7 +223,7 @@ fn version_3_record_opens_whole_before_and_after_an_upgrade() {
     };
     assert_whole(&[]);
     let mut manifest = Manifest::read_file(directory.path()).unwrap();
-    assert_eq!(manifest.version, 3);
+    assert_eq!(manifest.version, version);
     (manifest.version, manifest.dropped_block_count) = (FORMAT_VERSION, None);
     assert!(manifest.start_record(directory.path()).unwrap()[0].contains("version has changed"));
     manifest.write_file(directory.path()).unwrap();

@@ -163,6 +163,26 @@ fn export_has_the_public_fields_and_one_line_for_each_missed_frame() {
     assert_eq!(list_field("executed", "process"), json!(["actuator:surfaces", "actuator:cargo"]));
 }
 
+#[test]
+fn export_puts_an_effect_before_the_later_events_that_were_recorded_before_it() {
+    let (flight, directory) = (Flight::new(), tempdir().unwrap());
+    let mut events = flight.sort_events();
+    let index = events.iter().position(|timed| matches!(timed.event, Event::Effect { .. })).unwrap();
+    let note = Event::Note { frame: Frame(DROP_FRAME), note: Note::PeerMuted };
+    for (process, offset_us) in [(Process::AIRFRAME, 9000), (Process::CARGO, 5000)] {
+        events.insert(index, TimedEvent { process, time_ns: get_time_ns(DROP_FRAME, offset_us), event: note.clone() });
+    }
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, DEFAULT_MAX_RECORD_BYTES).unwrap();
+    events.iter().for_each(|event| writer.append_event(0, event));
+    let dropped_block_count = Some(writer.finish_record(get_time_ns(FRAMES.end, 0)));
+    Manifest { dropped_block_count, ..flight.manifest }.write_file(directory.path()).unwrap();
+    let mut jsonl = Vec::new();
+    export_jsonl(&Record::open_directories(&[directory]).unwrap(), 0..1, &mut jsonl).unwrap();
+    let read_time_ns = |line: &str| line.parse::<Value>().unwrap()["time_ns"].as_i64().unwrap();
+    let times_ns = Vec::from_iter(str::from_utf8(&jsonl).unwrap().lines().map(read_time_ns));
+    assert!(times_ns.len() == events.len() && times_ns.is_sorted());
+}
+
 /// Asserts that `schema` declares every field of `value`, with only the types that Foxglove accepts.
 fn assert_described(schema: &Value, value: &Value) {
     match (schema["type"].as_str(), value) {
@@ -343,4 +363,43 @@ fn explain_shows_the_surfaces_moves_and_epochs() {
     assert!(explain_at(CLIMB_FRAME).contains("was missed: not taken by the surface"));
     assert!(list_lines(explain_at(1207), " epoch_began ")[0].contains("cause=timeout"));
     assert_eq!([" epoch_began ", " surface_moved "].map(|name| list_lines(explain_at(1220), name).len()), [0, 1]);
+}
+
+/// The ring of each of `writers` is full in the frames 1200 to 1799, which also drops the events of `others`.
+fn create_overflow(mut flight: Flight, writers: &[Process], others: &[Process]) -> Flight {
+    flight.remove_events(&[writers, others].concat(), 1200..1800);
+    writers.iter().for_each(|&writer| flight.add_event(writer, 1800, 0, Event::Gap { event_count: 600 }));
+    flight
+}
+
+fn list_broken_promises(flight: &Flight) -> Vec<Promise> {
+    let verdicts = check_directories(&write_flight(flight, 1)).verdicts.into_iter();
+    verdicts.filter(|(_, verdict)| verdict.violation_count > 0).map(|(promise, _)| promise).collect()
+}
+
+#[test]
+fn long_overflow_of_any_ring_violates_only_the_record() {
+    let cases: [(&[Process], &[Process]); 6] = [
+        (&Process::SENSORS[..1], &[]),
+        (&Process::CHANNELS[..2], &[]),
+        (&Process::CONTROLLERS, &[]),
+        (&Process::LANES[..2], &[]),
+        (&[Process::AIRFRAME], &Process::DEVICES),
+        (&[Process::GATEWAY], &[Process::CLIENT]),
+    ];
+    for (writers, others) in cases {
+        let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+        flight.manifest.kind = FlightKind::Up;
+        flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
+        assert_eq!(list_broken_promises(&create_overflow(flight, writers, others)), [Promise::Record], "{writers:?}");
+    }
+}
+
+#[test]
+fn p1_overflow_excuses_no_earlier_frame_and_no_other_process() {
+    for (sensor, frame) in [(0, 1150), (1, 1400)] {
+        let mut flight = create_overflow(Flight::new(), &Process::SENSORS[..1], &[]);
+        flight.remove_events(&[Process::SENSORS[sensor]], frame..frame + 1);
+        assert_eq!(list_broken_promises(&flight), [Promise::P1, Promise::Record]);
+    }
 }

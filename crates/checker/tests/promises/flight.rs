@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use gerrow_checker::{AircraftChecker, Promise, Report};
-use gerrow_law::{Setpoints, Values, create_reference_law};
+use gerrow_law::{SettingWords, Values, create_reference_law};
 use gerrow_record::*;
 
 /// The frames of the flight. The window covers all of them.
@@ -49,7 +49,7 @@ pub fn create_digest(frame: u64) -> Digest {
 }
 
 pub fn create_release(id: &str) -> CommandSpec {
-    CommandSpec { id: create_id(id), action: CommandAction::ReleaseCargo, value: None }
+    CommandSpec { id: create_id(id), action: reference::RELEASE_CARGO, value: <_>::default() }
 }
 
 impl Flight {
@@ -73,9 +73,9 @@ impl Flight {
         }
         let window = Event::Window { first_frame: Frame(FRAMES.start), frame_count: FRAMES.end - FRAMES.start };
         flight.add_event(Process::RUNNER, 999, 0, window);
-        let climb = CommandSpec { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
-        let (mut output, mut setpoints) = (description.safe_output.clone(), description.initial_setpoints);
-        let (mut state, mut parent) = (law.initialize_state(&output, &setpoints).unwrap(), Digest::GENESIS);
+        let climb = CommandSpec { id: create_id("climb"), action: reference::SET_ALTITUDE, value: 4000.0.into() };
+        let (mut output, mut setpoints) = (description.safe_output.clone(), description.initial_settings);
+        let (mut state, mut parent) = (law.initialize_state(&output, &setpoints.into()).unwrap(), Digest::GENESIS);
         flight.add_epoch(900, 2, EpochCause::MemoryLost, 0, None);
         let (mut is_safe, mut base_setpoints) = (true, setpoints);
         for number in FRAMES {
@@ -95,7 +95,7 @@ impl Flight {
             let samples = [0, 1, 2].map(|index| {
                 let share = 0.3 + (number % 17 + index) as f32 * 1e-4;
                 let fields = description.sensor_fields.iter();
-                let values: Values = fields.map(|field| field.min + (field.max - field.min) * share).collect();
+                let values: Values = fields.map(|field| field.min as f32 + field.get_span() as f32 * share).collect();
                 flight.add_event(
                     Process::SENSORS[index as usize],
                     number,
@@ -109,16 +109,29 @@ impl Flight {
             }
             let parent_snapshot = (parent, state.clone(), setpoints);
             let command = (number == CLIMB_FRAME).then(|| climb.clone());
-            let inputs = Inputs { samples, command, reset: reset && number == missed.end || number == FRAMES.start };
+            let inputs = Inputs {
+                lost_table_mask: 0,
+                samples,
+                command,
+                reset: reset && number == missed.end || number == FRAMES.start,
+                retained: None,
+            };
             if inputs.reset {
-                state = law.initialize_state(&description.safe_output, &setpoints).unwrap();
+                state = law.initialize_state(&description.safe_output, &setpoints.into()).unwrap();
             }
             inputs.command.iter().for_each(|spec| spec.apply_to(&mut setpoints));
-            let step = law.compute_step(&state.clone(), &inputs.samples, &setpoints, &mut state).unwrap();
+            let step = law.compute_step(&state.clone(), &inputs.samples, &setpoints.into(), &mut state).unwrap();
             output = step.output;
             for channel in Process::CHANNELS {
-                let vote =
-                    Event::Vote { frame, round: 0, digest, parent, inputs: inputs.clone(), output: output.clone() };
+                let vote = Event::Vote {
+                    frame,
+                    round: 0,
+                    digest,
+                    parent,
+                    inputs: inputs.clone(),
+                    output: output.clone(),
+                    version: None,
+                };
                 flight.add_event(channel, number, 200, vote);
                 if number == CHECKPOINT_FRAME {
                     let (output, state) = (output.clone(), state.clone());
@@ -166,7 +179,7 @@ impl Flight {
         offset_us: i64,
         cause: EpochCause,
         base: u64,
-        setpoints: Option<Setpoints>,
+        setpoints: Option<SettingWords>,
     ) {
         let event =
             Event::EpochBegan { epoch: Epoch(1), cause, frame: Frame(base), digest: create_digest(base), setpoints };
@@ -203,7 +216,7 @@ impl Flight {
         for channel in Process::CHANNELS {
             self.add_event(channel, number, 210, Event::Bound { id: id.clone(), frame });
         }
-        if spec.value.is_none() {
+        if spec.value.is_empty() {
             let effect = Event::Effect {
                 id: id.clone(),
                 action: spec.action,

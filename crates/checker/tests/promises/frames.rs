@@ -1,5 +1,7 @@
 //! P1, P4 and P5.
 
+use std::ops::Range;
+
 use gerrow_checker::Promise::{P1, P4, P5, Record};
 use gerrow_record::*;
 
@@ -193,6 +195,39 @@ fn p4_sample_repeated_after_a_clock_jump_counts_at_its_later_time() {
     flight.assert_clean();
     flight.remove_events(&[sensor], 1200..1201);
     flight.assert_violation(P4, "before the frame began at actuator:surfaces");
+}
+
+#[test]
+fn p4_partition_excuses_an_early_sample_only_after_two_computers_had_wrong_clocks() {
+    let ([channel_0, channel_1, _], sensor) = (Process::CHANNELS, Process::SENSORS[0]);
+    let create_flight = |clock_faults: &[(Process, u64)], partitions: &[(Process, Range<u64>)]| {
+        let mut flight = Flight::new();
+        // By its own clock, the sensor samples frame 1900 on time.
+        flight.add_event(sensor, 1899, 9000, Event::Clock { frame_time_ns: get_time_ns(1899, 19_000) });
+        flight.add_event(sensor, 1899, 19_000, Event::Clock { frame_time_ns: get_time_ns(1899, 19_000) });
+        flight.get_event(sensor, 1900, 50).time_ns -= 10_000_000;
+        for &(target, frame) in clock_faults {
+            flight.add_fault("clock:step", target, frame..frame + 1);
+        }
+        for (target, frames) in partitions {
+            flight.add_fault("partition", *target, frames.clone());
+        }
+        flight
+    };
+    let two_faults = [(channel_1, 1300), (Process::CONTROLLERS[1], 1300)];
+    create_flight(&two_faults, &[(channel_0, 1200..1810)]).assert_clean();
+    create_flight(&two_faults, &[(channel_0, 1390..1500), (channel_1, 1590..1810)]).assert_clean();
+    for flight in [
+        create_flight(&two_faults, &[]),
+        create_flight(&two_faults[..1], &[(channel_0, 1200..1810)]),
+        create_flight(&[(channel_1, 1300), (Process::CONTROLLERS[1], 1410)], &[(channel_0, 1200..1810)]),
+        create_flight(&two_faults, &[(channel_0, 1200..1790)]),
+        create_flight(&two_faults, &[(channel_0, 1410..1810)]),
+        create_flight(&two_faults, &[(channel_0, 1200..1500), (channel_1, 1610..1810)]),
+        create_flight(&two_faults, &[(sensor, 1200..1810)]),
+    ] {
+        flight.assert_violation(P4, "before the frame began at actuator:surfaces");
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What a gap hides is no violation, and a violation beside a gap is still one.
 
-use gerrow_checker::Promise::{P2, P3};
+use gerrow_checker::Promise::{P1, P2, P3, P4};
 use gerrow_record::*;
 
 use crate::flight::*;
@@ -56,10 +56,12 @@ fn p3_order_of_a_service_is_that_of_the_positions() {
 }
 
 #[test]
-fn p3_positions_may_start_again_after_a_restart_of_the_gateway() {
+fn p3_positions_may_start_again_after_a_restart_of_the_gateway_up_to_version_4() {
     let mut flight = create_inherited_pair([2, 3]);
     flight.add_event(Process::GATEWAY, 1700, 0, Event::Started { pid: 3 });
     flight.add_command(&create_release("third"), 0, 1750);
+    flight.assert_violation(P3, "executed before");
+    flight.manifest.version = 4;
     flight.assert_clean();
 }
 
@@ -140,6 +142,7 @@ fn p2_failure_from_an_older_journal_must_precede_the_first_signature() {
 fn p3_submission_that_a_restored_gateway_repeats_keeps_its_position_in_the_earlier_run() {
     let create_flight = |positions: [u64; 2]| {
         let mut flight = create_service_flight();
+        flight.manifest.version = 4;
         flight.add_command(&create_release("first"), positions[0], 1600);
         flight.add_command(&create_release("second"), positions[1], 1610);
         flight.add_event(Process::GATEWAY, 1700, 0, Event::Started { pid: 2 });
@@ -149,4 +152,47 @@ fn p3_submission_that_a_restored_gateway_repeats_keeps_its_position_in_the_earli
     };
     create_flight([2, 4]).assert_clean();
     create_flight([5, 4]).assert_violation(P3, "executed before");
+}
+
+/// Both commands are open at a restart, and only the new leader records the submission of `first`.
+#[test]
+fn p3_submission_that_a_new_leader_records_late_keeps_its_position() {
+    let create_flight = |positions: [u64; 2]| {
+        let mut flight = create_service_flight();
+        flight.add_command(&create_release("first"), positions[0], 1710);
+        flight.add_command(&create_release("second"), positions[1], 1720);
+        flight.get_event(Process::CLIENT, 1719, 0).time_ns = get_time_ns(1690, 0);
+        flight.add_event(Process::GATEWAY, 1700, 0, Event::Started { pid: 2 });
+        flight
+    };
+    create_flight([2, 4]).assert_clean();
+    create_flight([5, 4]).assert_violation(P3, "executed before");
+}
+
+/// The first lane's record resumes first, with a missed frame. Its time is 5 s after the samples of frame 1650, and
+/// under 5 s after their votes.
+#[test]
+fn p1_records_are_judged_while_no_lane_has_a_record() {
+    let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+    flight.add_gap(&[Process::LANES[0], Process::DEVICES[0]], 1200..1900);
+    flight.add_gap(&[&Process::LANES[1..], &Process::DEVICES[1..], &[Process::AIRFRAME]].concat(), 1200..1920);
+    flight.add_event(Process::LANES[0], 1900, 100, Event::Missed { frame: Frame(1899), count: 1 });
+    flight.assert_clean();
+    flight.remove_events(&Process::SENSORS[..1], 1550..1551);
+    flight.assert_violation(P1, "which sensor:0 never sent");
+}
+
+#[test]
+fn p4_lane_may_skip_frames_after_a_move_but_not_after_a_deployment_on_its_host() {
+    let create_flight = |host| {
+        let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+        let subject = Process::LANES[2];
+        flight.remove_events(&[subject, Process::DEVICES[2]], 1200..1210);
+        flight.add_event(Process::RUNNER, 1050, 0, Event::Moved { subject, host: 0, slot_version: 1 });
+        flight.add_event(Process::RUNNER, 1200, 0, Event::Moved { subject, host, slot_version: 2 });
+        flight.add_event(subject, 1205, 0, Event::Started { pid: 2 });
+        flight
+    };
+    create_flight(1).assert_clean();
+    create_flight(0).assert_violation(P4, "neither applied nor marked missed by lane:2");
 }

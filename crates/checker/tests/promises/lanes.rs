@@ -9,12 +9,12 @@ use crate::flight::*;
 const LANES: [Process; 3] = Process::LANES;
 const DEVICES: [Process; 3] = Process::DEVICES;
 
-fn create_plan() -> Plan {
+pub fn create_plan() -> Plan {
     Plan { topology: Topology::THREE_LANES, ..<_>::default() }
 }
 
 /// Makes `lanes` mark frame `number` missed in place of applying it.
-fn mark_missed(flight: &mut Flight, lanes: &[usize], number: u64) {
+pub fn mark_missed(flight: &mut Flight, lanes: &[usize], number: u64) {
     for &lane in lanes {
         flight.remove_events(&[DEVICES[lane]], number..number + 1);
         let event = Event::Missed { frame: Frame(number), count: 1 };
@@ -45,7 +45,7 @@ fn frame_is_applied_when_two_devices_accept_it() {
 }
 
 #[test]
-fn p1_all_lanes_apply_the_same_record() {
+fn p1_device_accepts_the_record_that_its_lane_applied() {
     let mut flight = Flight::from_plan(create_plan());
     flight.get_event(DEVICES[2], 1200, 400).event =
         Event::OutputAccepted { frame: Frame(1200), digest: create_digest(1) };
@@ -216,4 +216,38 @@ fn p4_lane_that_applies_late_is_excused_only_by_its_own_clock_fault_before_the_a
     for (target, fault_frames) in [(LANES[1], 2003..2004), (LANES[2], 2010..2011), (LANES[2], 1800..1801)] {
         create_flight(target, fault_frames).assert_violation(P4, "before the frame began at lane:2");
     }
+}
+
+/// Has `voter_count` channels vote for a competitor of frame 1200's record, which `lanes` apply instead.
+fn create_split_flight(voter_count: usize, lanes: &[usize]) -> Flight {
+    let (mut flight, competitor) = (Flight::from_plan(create_plan()), create_digest(1));
+    for &channel in &Process::CHANNELS[..voter_count] {
+        let mut event = flight.get_event(channel, 1200, 200).event.clone();
+        let Event::Vote { digest, .. } = &mut event else { panic!() };
+        *digest = competitor;
+        flight.add_event(channel, 1200, 210, event);
+    }
+    for process in lanes.iter().flat_map(|&lane| [LANES[lane], DEVICES[lane]]) {
+        let event = &mut flight.get_event(process, 1200, 400).event;
+        let (Event::Applied { digest, .. } | Event::OutputAccepted { digest, .. }) = event else { panic!() };
+        *digest = competitor;
+    }
+    flight
+}
+
+#[test]
+fn p1_one_lane_may_apply_a_competitor_only_as_two_channels_voted_it() {
+    for (lane, process) in LANES.into_iter().enumerate() {
+        let mut flight = create_split_flight(2, &[lane]);
+        assert_eq!(flight.assert_clean().frames.missed, 0);
+        let Event::Applied { output, .. } = &mut flight.get_event(process, 1200, 400).event else { panic!() };
+        output[0] += 0.5;
+        flight.assert_violation(P1, "another parent or output than was voted");
+        create_split_flight(1, &[lane]).assert_violation(P1, "votes of 1 healthy");
+    }
+}
+
+#[test]
+fn p1_surface_does_not_move_to_the_minority_s_record() {
+    create_split_flight(2, &[0, 2]).assert_violation(P1, "which 0 of its devices accepted");
 }

@@ -6,6 +6,8 @@ mod files;
 mod flight;
 mod frames;
 mod gaps;
+mod lane_starts;
 mod lanes;
 mod surface;
+mod telemetry;
 mod version_2;

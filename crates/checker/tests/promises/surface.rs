@@ -109,7 +109,7 @@ fn p1_output_descends_from_what_a_restarted_surface_remembers() {
 #[test]
 fn p1_base_of_an_epoch_is_a_real_output_with_its_setpoints() {
     let mut flight = create_rewind(EpochCause::MemoryLost, 1150);
-    let setpoints = Some(flight.manifest.law.initial_setpoints);
+    let setpoints = Some(flight.manifest.law.initial_settings);
     flight.add_epoch(1206, 0, EpochCause::Seeded, 1150, setpoints);
     flight.assert_violation(P1, "never applied or certified as named");
     let mut flight = create_rewind(EpochCause::MemoryLost, 1199);
@@ -198,15 +198,14 @@ fn p5_stall_that_is_recorded_after_the_safe_output_excuses_only_its_earlier_part
     create_flight(9000).assert_violation(P5, "as late as 147 ms");
 }
 
-/// An expected failure (journal/bug-110-checkers-excuses.md). The runner's probe saw no stall of the host.
+/// No record can show whether the process caused its own stall (journal/bugs/110-checkers-excuses.md).
 #[test]
-#[should_panic(expected = "P5 held")]
-fn p5_safe_output_behind_a_stall_of_only_its_own_process_is_late() {
-    let create_flight = || create_late_safe_output(get_time_ns(1208, 1));
-    create_flight().assert_violation(P5, "as late as 179 ms");
-    let mut flight = create_flight();
+fn p5_safe_output_that_a_stall_delayed_is_an_overrun() {
+    assert_eq!(Flight::with_missed(1200..1212, true).assert_clean().overruns.safe_state, 0);
+    let mut flight = create_late_safe_output(get_time_ns(1208, 1));
+    flight.assert_violation(P5, "as late as 179 ms");
     flight.add_event(AIRFRAME, 1208, 0, Event::Stall { duration_us: 60_000 });
-    assert!(!flight.check_events().verdicts[&P5].held, "P5 held");
+    assert_eq!(flight.assert_clean().overruns.safe_state, 1);
 }
 
 #[test]
@@ -247,6 +246,7 @@ fn p5_last_outage_needs_the_safe_state_for_as_long_as_the_surface_ran() {
             checker.observe_recorded(RecordedEvent {
                 clock,
                 aligned_ns: timed.time_ns,
+                is_alignment_ambiguous: false,
                 frame_time_ns: timed.time_ns,
                 timed,
             });

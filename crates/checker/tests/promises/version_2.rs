@@ -78,7 +78,7 @@ fn p5_stalled_remote_surface_may_record_its_entry_seconds_later() {
 fn p1_restarted_surfaces_recovers_only_what_it_applied() {
     let mut flight = create_flight(1050..1053, false);
     let Event::Applied { output, .. } = flight.get_event(SURFACES, 1049, 400).event.clone() else { panic!() };
-    let setpoints = create_reference_law().get_description().initial_setpoints;
+    let setpoints = create_reference_law().get_description().initial_settings;
     let create_recovery = |digest| Event::Recovered { frame: Frame(1049), digest, output: output.clone(), setpoints };
     flight.add_event(SURFACES, 1051, 5, Event::Started { pid: 2 });
     flight.add_event(SURFACES, 1052, 5, create_recovery(create_digest(1049)));
@@ -93,7 +93,7 @@ fn p1_only_a_new_history_may_drop_an_output() {
     let Event::Applied { frame, digest, output, .. } = flight.get_event(LANES[0], 1049, 400).event.clone() else {
         panic!()
     };
-    let setpoints = flight.manifest.law.initial_setpoints;
+    let setpoints = flight.manifest.law.initial_settings;
     for lane in LANES {
         flight.add_event(lane, 999, 0, Event::HistoryJoined { history: Frame(999) });
         flight.add_event(lane, 1051, 10, Event::Recovered { frame, digest, output: output.clone(), setpoints });
@@ -109,7 +109,7 @@ fn lane_on_a_host_that_is_aligned_early_may_recover_the_current_record() {
     let Event::Applied { frame, digest, output, .. } = flight.get_event(LANES[0], 1050, 400).event.clone() else {
         panic!()
     };
-    let setpoints = flight.manifest.law.initial_setpoints;
+    let setpoints = flight.manifest.law.initial_settings;
     flight.add_event(LANES[2], 1049, 10, Event::Recovered { frame, digest, output, setpoints });
     assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
 }

@@ -1,4 +1,4 @@
-//! P2: the logs that the discrete actuators of earlier releases kept (journal/bug-137-upgrade-forgets-evicted-release.md).
+//! P2: the logs that the discrete actuators of earlier releases kept (journal/bugs/137-upgrade-forgets-evicted-release.md).
 //!
 //! The controllers of 41f8a46 evicted old commands, so an actuator's log can be the only onboard record of an ID. That
 //! release ran the actuators on a controller's host, and that controller copies their logs into its own.

@@ -7,16 +7,19 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Context;
 use gerrow_record::{Event, Process, RecordWriter, TimedEvent, decode_entry, encode_entry};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Recorder, Ring};
+use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Ring};
 
+use super::arena::Allocation;
 use super::manifest_writer::ManifestWriter;
 use super::record_monitor::RecordMonitor;
+use crate::MAX_AIRCRAFT_COUNT;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 /// An aircraft's block covers this many drains. The aircraft's blocks are staggered, which spreads the work.
@@ -36,12 +39,15 @@ impl EventSender {
 }
 
 /// A ring with its writer and the aircraft that it serves.
-#[derive(Clone)]
 pub struct Source {
     pub aircraft: Vec<u32>,
     pub process: Process,
     pub ring: Ring,
+    /// The ring's. Once nothing else holds it, the ring is drained for the last time.
+    pub allocation: Arc<Allocation>,
 }
+
+pub type Sources = Arc<Mutex<Vec<Source>>>;
 
 /// The entries of one pass over all rings.
 #[derive(Default)]
@@ -72,7 +78,7 @@ pub struct Collector {
 impl Collector {
     /// Without `manifest_writer`, the caller writes the manifest.
     pub fn start_threads(
-        sources: Vec<Source>,
+        sources: Sources,
         writer: RecordWriter,
         manifest_writer: Option<ManifestWriter>,
         aircraft_count: u32,
@@ -101,7 +107,7 @@ impl Collector {
 }
 
 struct Drainer {
-    sources: Vec<Source>,
+    sources: Sources,
     own_events: Receiver<(u32, TimedEvent)>,
     /// The first byte of an encoded [`Event::PeerRefused`].
     refusal_variant: u8,
@@ -115,13 +121,6 @@ impl Drainer {
             let mut batch = empty_batches.try_recv().unwrap_or_default();
             batch.start_ns = read_monotonic_ns();
             self.drain_sources(&mut batch);
-            if is_last {
-                // A process that exited with a full ring could not write its gap.
-                for source in &self.sources {
-                    Recorder::new(source.ring.clone(), source.process).record_gap(batch.start_ns);
-                }
-                self.drain_sources(&mut batch);
-            }
             if full_batches.send(batch).is_err() || is_last {
                 return;
             }
@@ -130,7 +129,9 @@ impl Drainer {
 
     fn drain_sources(&mut self, batch: &mut Batch) {
         let mut buffer = Vec::new();
-        for source in &self.sources {
+        self.sources.lock().expect("no holder panics").retain(|source| {
+            let is_in_use = Arc::strong_count(&source.allocation) > 1;
+            let (time_ns, is_overflowing) = (read_monotonic_ns(), source.ring.is_overflowing());
             source.ring.drain_entries(&mut buffer, |entry| {
                 let Entry { aircraft, process, bytes } = entry;
                 let served = if aircraft == ALL_AIRCRAFT { &source.aircraft[..] } else { &[aircraft] };
@@ -139,7 +140,14 @@ impl Drainer {
                     print_refusal(entry, &mut self.printed_refusals);
                 }
             });
-        }
+            // The process's own gap is in a later batch, which its exit or a power cut can prevent.
+            if is_overflowing {
+                buffer.clear();
+                encode_entry(time_ns, &Event::Gap { event_count: 0 }, &mut buffer);
+                source.aircraft.iter().for_each(|&aircraft| batch.add_entry(aircraft, source.process, &buffer));
+            }
+            is_in_use
+        });
         for (aircraft, TimedEvent { process, time_ns, event }) in self.own_events.try_iter() {
             buffer.clear();
             encode_entry(time_ns, &event, &mut buffer);
@@ -161,7 +169,7 @@ fn write_batches(
     mut writer: RecordWriter,
     mut manifest_writer: Option<ManifestWriter>,
     mut monitor: RecordMonitor,
-    aircraft_count: u32,
+    mut aircraft_count: u32,
     batches: Receiver<Batch>,
     empty_batches: &Sender<Batch>,
 ) -> u64 {
@@ -169,6 +177,7 @@ fn write_batches(
     for (drain_index, mut batch) in (0..DRAINS_PER_BLOCK).cycle().zip(batches) {
         manifest_writer.iter_mut().for_each(|manifest_writer| manifest_writer.advance_state(&mut writer));
         for (aircraft, process, range) in batch.chunks.drain(..) {
+            aircraft_count = aircraft_count.max(aircraft.saturating_add(1)).min(MAX_AIRCRAFT_COUNT);
             writer.append_entries(aircraft, process, &batch.bytes[range]);
         }
         for aircraft in (drain_index..aircraft_count).step_by(DRAINS_PER_BLOCK as usize) {

@@ -13,13 +13,15 @@ use gerrow_law::LawDescription;
 use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, Process};
 use gerrow_runtime::files::create_directory_durably;
 
-use crate::layout::Store;
 use crate::{Fleet, HostKeys, ProcessId};
 
 const DATA_DIRECTORY_NAME: &str = "data";
+/// Holds the data of what has come to the host in flight.
+const MOVED_DIRECTORY_NAME: &str = "moved";
 const AIRCRAFT_DIRECTORY_PREFIX: &str = "aircraft-";
 const GATEWAY_DIRECTORY_PREFIX: &str = "gateway-";
 
+#[derive(Clone)]
 pub struct SupervisorConfig {
     pub fleet: Fleet,
     pub host_index: usize,
@@ -38,6 +40,8 @@ pub struct SupervisorConfig {
     /// Added to the wall clock, to test several hosts on one machine.
     pub wall_clock_offset_ns: i64,
     pub max_record_bytes: u64,
+    pub archive_directory: Option<PathBuf>,
+    pub max_archive_bytes: Option<u64>,
 }
 
 impl SupervisorConfig {
@@ -54,6 +58,8 @@ impl SupervisorConfig {
             external_airframe: None,
             wall_clock_offset_ns: 0,
             max_record_bytes: DEFAULT_MAX_RECORD_BYTES,
+            archive_directory: None,
+            max_archive_bytes: None,
         }
     }
 
@@ -64,9 +70,23 @@ impl SupervisorConfig {
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
         if id.process == Process::GATEWAY {
             get_gateway_directory(&self.directory, self.fleet.get_gateway_index(id.aircraft))
-        } else {
+        } else if self.is_base_store(id) {
             get_process_directory(&self.directory, id)
+        } else {
+            self.get_data_root().join(MOVED_DIRECTORY_NAME).join(get_process_path(id))
         }
+    }
+
+    /// Returns whether the base layout has the process on this host; for an airframe, also one of its replicas.
+    fn is_base_store(&self, ProcessId { aircraft, process }: ProcessId) -> bool {
+        let owners = if process == Process::AIRFRAME {
+            [&[process], &Process::CHANNELS[..], self.fleet.get_base_topology().get_lanes()].concat()
+        } else {
+            vec![process]
+        };
+        let is_here =
+            |process| self.fleet.compute_base_slot(ProcessId { aircraft, process }).host_index == self.host_index;
+        aircraft < self.fleet.aircraft_count && owners.into_iter().any(is_here)
     }
 }
 
@@ -80,9 +100,12 @@ pub(crate) fn get_id_path(directory: &Path) -> PathBuf {
 }
 
 /// Returns the data directory of an onboard process or an airframe under the supervisor of `directory`.
-pub(crate) fn get_process_directory(directory: &Path, ProcessId { aircraft, process }: ProcessId) -> PathBuf {
-    let aircraft_directory = get_data_root(directory).join(format!("{AIRCRAFT_DIRECTORY_PREFIX}{aircraft}"));
-    aircraft_directory.join(get_process_name(process))
+fn get_process_directory(directory: &Path, id: ProcessId) -> PathBuf {
+    get_data_root(directory).join(get_process_path(id))
+}
+
+fn get_process_path(ProcessId { aircraft, process }: ProcessId) -> PathBuf {
+    Path::new(&format!("{AIRCRAFT_DIRECTORY_PREFIX}{aircraft}")).join(get_process_name(process))
 }
 
 /// Returns the name of the process's directory.
@@ -101,10 +124,6 @@ pub(crate) fn list_aircraft_numbers(directory: &Path) -> io::Result<Vec<u32>> {
     list_numbers(directory, AIRCRAFT_DIRECTORY_PREFIX)
 }
 
-pub(crate) fn list_gateway_numbers(directory: &Path) -> io::Result<Vec<usize>> {
-    list_numbers(directory, GATEWAY_DIRECTORY_PREFIX)
-}
-
 /// Returns the data directory of the fleet file's gateway `index` under the supervisor of `directory`.
 pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
     directory.join(DATA_DIRECTORY_NAME).join(format!("{GATEWAY_DIRECTORY_PREFIX}{index}"))
@@ -114,8 +133,9 @@ pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
 /// An empty directory, which a failed `gerrow restore` leaves, is not listed.
 pub fn list_gateway_indexes(directory: &Path) -> io::Result<Vec<usize>> {
     let mut indexes = Vec::new();
-    for index in list_gateway_numbers(directory)? {
-        indexes.extend(Store::Gateway(index).has_files(directory)?.then_some(index));
+    for index in list_numbers(directory, GATEWAY_DIRECTORY_PREFIX)? {
+        let first_file = fs::read_dir(get_gateway_directory(directory, index))?.next().transpose()?;
+        indexes.extend(first_file.map(|_| index));
     }
     Ok(indexes)
 }

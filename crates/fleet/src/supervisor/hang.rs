@@ -1,4 +1,4 @@
-//! Tells a hung process from one that is paused, starved or waiting for its disk (journal/hung-processes.md).
+//! Tells a hung process from one that is paused, starved or waiting for its disk (journal/decisions/hung-processes.md).
 //!
 //! A process publishes when its current work began; see [`gerrow_runtime::watchdog`]. Only one that shows the same
 //! work in two consecutive scans costs a read of `/proc`.

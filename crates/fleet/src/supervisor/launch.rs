@@ -6,18 +6,22 @@
 
 use std::fs::File;
 use std::io::{ErrorKind, PipeWriter, Read, Seek, Write};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow};
-use gerrow_gateway::{FleetId, ReplicaLink};
+use anyhow::{Context, anyhow, ensure};
+use gerrow_gateway::ChangeAuthority;
+use gerrow_gateway::operators::AccessConfig;
+use gerrow_journal::FleetId;
+use gerrow_journal::replication::{MemberId, ReplicaLink};
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
-use gerrow_record::Process;
+use gerrow_record::{Process, TailNumbers};
 use gerrow_runtime::Routes;
 use gerrow_runtime::process::{Executable, set_priority_capability_inherited, spawn_with_fixed_layout};
+use gerrow_runtime::relay::RelayConfig;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +29,10 @@ use super::devices::{DeviceLaunch, DriverLaunch};
 
 /// A byte range of the host's shared memory.
 pub type Region = Range<usize>;
+
+/// A supervisor starts processes of other builds. Raise this with each change of what they share: a [`Launch`] or an update of
+/// an onboard process, the layout of shared memory, the events in a ring, the devices' datagrams, or a process's files.
+pub const LAUNCH_VERSION: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
@@ -38,23 +46,28 @@ pub struct Launch {
     pub start_count: u64,
     pub data_directory: PathBuf,
     pub ring: Region,
+    /// The current addresses of the hosts that have aliases.
+    pub address_table: Region,
+    /// For an [`UpdateChannel`](gerrow_runtime::UpdateChannel).
+    pub updates: Region,
     pub driver: Option<DriverLaunch>,
     pub devices: Option<DeviceLaunch>,
     pub core: Option<usize>,
     pub priority: Option<i32>,
     pub uses_plain_calls: bool,
-    /// One for an onboard process, none for the device process, and one for each aircraft of a gateway.
+    /// One for an onboard process, none for the device process, and one for each aircraft of a gateway or a relay.
     pub memberships: Vec<Membership>,
     pub gateway: Option<GatewayLaunch>,
+    pub relay: Option<RelayConfig>,
 }
 
 /// A process's part in one aircraft's bus.
 #[derive(Serialize, Deserialize)]
 pub struct Membership {
     pub keys: KeyRing,
+    /// For a gateway: whether the aircraft is its own, and not retired.
+    pub is_served: bool,
     pub routes: Routes,
-    /// Where it gets new routes. `None` if every host name had resolved at the start.
-    pub route_mailbox: Option<Region>,
     /// Where a channel keeps its law's latest run, for its next boot.
     pub run_mailbox: Option<Region>,
     pub clock_offset_ns: i64,
@@ -65,13 +78,18 @@ pub struct Membership {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GatewayLaunch {
     pub fleet_id: Option<FleetId>,
+    pub base_aircraft: Range<u32>,
+    pub link_address: SocketAddrV4,
     pub listen_address: SocketAddr,
-    pub replicas: Vec<ReplicaLink>,
-    pub replica_index: usize,
-    pub token_file: PathBuf,
-    pub token_usage_file: PathBuf,
+    pub gateways: Vec<Vec<ReplicaLink>>,
+    pub member: MemberId,
+    pub is_replacement: bool,
+    pub access: AccessConfig,
+    pub tail_numbers: TailNumbers,
     pub mavlink_base_port: Option<u16>,
     pub mavlink_signing_key: Option<[u8; 32]>,
+    pub mavlink_unsigned_setpoints: bool,
+    pub changes: Option<ChangeAuthority>,
 }
 
 impl Launch {
@@ -83,7 +101,7 @@ impl Launch {
         output: &PipeWriter,
     ) -> anyhow::Result<u32> {
         let mut launch_file = File::from(memfd_create("gerrow-launch", MemfdFlags::CLOEXEC)?);
-        launch_file.write_all(&postcard::to_stdvec(self)?)?;
+        launch_file.write_all(&postcard::to_stdvec(&(LAUNCH_VERSION, self))?)?;
         launch_file.rewind()?;
         // A process group of its own keeps Ctrl-C from the child, so that the supervisor decides the order of stopping.
         let mut command = executable.create_command();
@@ -91,8 +109,12 @@ impl Launch {
         command.stdin(launch_file).stdout(shared_file.try_clone()?).stderr(output.try_clone()?);
         // Without the capability, the resource limit may still permit the priority.
         let _ = set_priority_capability_inherited(self.priority.is_some());
-        // The gateway faces operators' networks and contains C code, so its stack and heap addresses stay random.
-        let result = if self.gateway.is_none() { spawn_with_fixed_layout(&mut command) } else { command.spawn() };
+        // A gateway or a relay faces other networks and contains C code, so its stack and heap addresses stay random.
+        let result = if self.gateway.is_none() && self.relay.is_none() {
+            spawn_with_fixed_layout(&mut command)
+        } else {
+            command.spawn()
+        };
         let child = result.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => {
                 anyhow!(
@@ -110,7 +132,10 @@ impl Launch {
         if file.metadata()?.is_file() {
             file.read_to_end(&mut bytes)?;
         }
-        postcard::from_bytes(&bytes).ok().context("only `gerrow up`, `host` and `run` can start this subcommand")
+        let (&version, body) =
+            bytes.split_first().context("only `gerrow up`, `host` and `run` can start this subcommand")?;
+        ensure!(version == LAUNCH_VERSION, "its supervisor has launch version {version}; expected {LAUNCH_VERSION}");
+        Ok(postcard::from_bytes(body)?)
     }
 
     /// Returns the configuration of a boot with an empty disk and no flight record.

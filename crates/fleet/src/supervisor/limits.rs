@@ -6,6 +6,7 @@ use anyhow::ensure;
 use gerrow_runtime::process::find_max_realtime_priority;
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
+use super::cgroup::CgroupLimits;
 use super::log::log_warning;
 use super::scheduling::MIN_FRAME_PRIORITY;
 
@@ -18,27 +19,23 @@ const SPARE_DESCRIPTOR_COUNT: u64 = 256;
 
 /// Raises the soft limits, which children inherit, and checks the limits, the cores and the memory.
 pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_count: u64) -> anyhow::Result<()> {
-    let needed_core_count = process_count.div_ceil(MAX_PROCESSES_PER_CORE);
-    ensure!(
-        core_count >= needed_core_count,
-        "{process_count} processes need at least {needed_core_count} cores, and {core_count} are available; use fewer \
-         aircraft or more hosts"
-    );
-    let needed_kib = process_count as u64 * MEMORY_PER_PROCESS_KIB;
+    let cgroup = CgroupLimits::read_own();
     let available_kib = read_field("/proc/meminfo", "MemAvailable:").unwrap_or(u64::MAX);
-    ensure!(
-        available_kib >= needed_kib,
-        "{process_count} processes need at least {} MiB of memory, and {} MiB are available; use fewer aircraft or \
-         more hosts",
-        needed_kib / 1024,
-        available_kib / 1024
-    );
+    check_capacity(process_count, core_count, available_kib, &cgroup)?;
+    if let Some(millicores) = cgroup.cpu_millicores.filter(|&millicores| millicores < core_count as u64 * 1000) {
+        log_warning(format_args!(
+            "warning: the cgroup's CPU quota is {} of {core_count} cores, and the kernel stops every process whenever \
+             that is used up; limit the cores instead (AllowedCPUs= under systemd, `docker run --cpuset-cpus`)",
+            millicores as f64 / 1e3
+        ));
+    }
     // Controllers and actuators each start a storage thread.
     let task_count = process_count as u64 * 3 / 2 + 64;
     let user_task_limit = raise_limit(Resource::Nproc);
     let task_limits = [
         (if getuid().is_root() { u64::MAX } else { user_task_limit }, "`ulimit -Hu` (LimitNPROC= under systemd)"),
         (read_field("/proc/sys/kernel/pid_max", "").unwrap_or(u64::MAX), "`sysctl kernel.pid_max`"),
+        (cgroup.task_count.unwrap_or(u64::MAX), "the cgroup's `pids.max` (TasksMax= under systemd)"),
     ];
     for (limit, name) in task_limits {
         ensure!(
@@ -53,6 +50,46 @@ pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_c
          (LimitNOFILE= under systemd)"
     );
     raise_limit(Resource::Rtprio);
+    Ok(())
+}
+
+fn check_capacity(
+    process_count: usize,
+    core_count: usize,
+    available_kib: u64,
+    cgroup: &CgroupLimits,
+) -> anyhow::Result<()> {
+    let needed_core_count = process_count.div_ceil(MAX_PROCESSES_PER_CORE);
+    ensure!(
+        core_count >= needed_core_count,
+        "{process_count} processes need at least {needed_core_count} cores, and {core_count} are available; use fewer \
+         aircraft or more hosts"
+    );
+    let needed_millicores = (process_count * 1000).div_ceil(MAX_PROCESSES_PER_CORE) as u64;
+    let quota_millicores = cgroup.cpu_millicores.unwrap_or(u64::MAX);
+    ensure!(
+        quota_millicores >= needed_millicores,
+        "{process_count} processes need at least {} cores, and the cgroup's CPU quota is {}; raise it (CPUQuota= under \
+         systemd, `docker run --cpus`), or use fewer aircraft or more hosts",
+        needed_millicores as f64 / 1e3,
+        quota_millicores as f64 / 1e3
+    );
+    let needed_kib = process_count as u64 * MEMORY_PER_PROCESS_KIB;
+    for (limit_kib, description) in [
+        (available_kib, "are available;"),
+        (
+            cgroup.memory_bytes.unwrap_or(u64::MAX) / 1024,
+            "is the cgroup's limit; raise it (MemoryMax= under systemd), or",
+        ),
+    ] {
+        ensure!(
+            limit_kib >= needed_kib,
+            "{process_count} processes need at least {} MiB of memory, and {} MiB {description} use fewer aircraft or \
+             more hosts",
+            needed_kib / 1024,
+            limit_kib / 1024
+        );
+    }
     Ok(())
 }
 
@@ -102,6 +139,21 @@ pub fn read_field(path: &str, prefix: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cgroup_limits_count_although_the_machine_is_large_enough() {
+        for (cpu_millicores, memory_bytes, expected) in [
+            (Some(1000), Some(1 << 30), None),
+            (Some(500), None, Some("at least 1 cores, and the cgroup's CPU quota is 0.5")),
+            (None, Some(100 << 20), Some("100 MiB is the cgroup's limit")),
+        ] {
+            let cgroup = CgroupLimits { cpu_millicores, memory_bytes, task_count: None };
+            let error =
+                check_capacity(MAX_PROCESSES_PER_CORE, 32, u64::MAX, &cgroup).err().map(|error| error.to_string());
+            assert_eq!(error.is_some(), expected.is_some(), "{error:?}");
+            assert!(error.iter().zip(expected).all(|(error, text)| error.contains(text)), "{error:?}");
+        }
+    }
 
     #[test]
     fn only_effective_throttling_gets_a_warning() {

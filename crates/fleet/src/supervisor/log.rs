@@ -3,16 +3,16 @@
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, PipeWriter};
 use std::thread::{self, JoinHandle};
-use std::time::SystemTime;
 
 use gerrow_runtime::{print_line, print_warning};
+use jiff::Timestamp;
 
 pub fn log_status(message: impl Display) {
-    print_line!("{} {message}", humantime::format_rfc3339_millis(SystemTime::now()));
+    print_line!("{:.3} {message}", Timestamp::now());
 }
 
 pub fn log_warning(message: impl Display) {
-    print_warning!("{} {message}", humantime::format_rfc3339_millis(SystemTime::now()));
+    print_warning!("{:.3} {message}", Timestamp::now());
 }
 
 /// Returns the standard error for all children, and the thread that logs their lines until its last copy is closed. A

@@ -64,6 +64,7 @@ impl ManifestWriter {
             State::Unwritten | State::Written => {}
         }
         self.manifest.sessions.retain(|aircraft, _| recorded_aircraft.contains(aircraft));
+        self.manifest.interrupted_aircraft.retain(|aircraft| !recorded_aircraft.contains(aircraft));
         self.manifest.dropped_block_count = Some(dropped_block_count);
         self.manifest.write_file(&self.directory).unwrap_or_else(|error| log_warning(format_args!("warning: {error}")));
         dropped_block_count
@@ -90,7 +91,7 @@ mod tests {
     use std::fs;
     use std::path::Path;
 
-    use gerrow_record::{Event, FlightKind, Process, Record, TimedEvent};
+    use gerrow_record::{Event, FlightKind, GapCause, Process, Record, TimedEvent};
 
     use super::*;
 
@@ -100,12 +101,17 @@ mod tests {
         (manifest_writer, RecordWriter::open_directory(directory, aircraft_count, 1 << 30).unwrap())
     }
 
-    fn write_start((manifest_writer, writer): &mut (ManifestWriter, RecordWriter), pid: u32) {
+    fn write_manifest((manifest_writer, writer): &mut (ManifestWriter, RecordWriter)) {
         manifest_writer.advance_state(writer);
         while let State::Writing(_) = manifest_writer.state {
             manifest_writer.advance_state(writer);
             thread::yield_now();
         }
+    }
+
+    fn write_start(writers: &mut (ManifestWriter, RecordWriter), pid: u32) {
+        write_manifest(writers);
+        let writer = &mut writers.1;
         let event = TimedEvent { process: Process::GATEWAY, time_ns: pid.into(), event: Event::Started { pid } };
         writer.append_event(0, &event);
         writer.write_blocks(pid.into());
@@ -115,6 +121,42 @@ mod tests {
         let record = Record::open_directories(&[directory]).unwrap();
         let events = record.read_aircraft(0).map(|event| event.timed.event);
         events.filter_map(|event| if let Event::Started { pid } = event { Some(pid) } else { None }).collect()
+    }
+
+    /// Returns the cause of the gap in the record of aircraft 0, which the first of four runs has recorded alone.
+    fn find_gap_cause(crashed_run_index: Option<usize>, is_truncated: bool) -> Option<GapCause> {
+        let directory = tempfile::tempdir().unwrap();
+        for run_index in 0..4 {
+            let mut writers = start_writers(directory.path(), 1);
+            if run_index == 0 {
+                write_start(&mut writers, 1);
+            } else {
+                write_manifest(&mut writers);
+            }
+            if crashed_run_index != Some(run_index) {
+                writers.0.finish_record(writers.1, 2);
+            }
+        }
+        if is_truncated {
+            let paths = Record::list_files(directory.path(), Some(0)).unwrap();
+            let segment = paths.iter().find(|path| path.components().count() > 2).unwrap();
+            let file = fs::File::options().write(true).open(directory.path().join(segment)).unwrap();
+            file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+        }
+        let record = Record::open_directories(&[directory.path()]).unwrap();
+        record.read_aircraft(0).find_map(|event| match event.timed.event {
+            Event::Unrecorded { cause, .. } => Some(cause),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn short_record_of_a_departed_aircraft_is_damaged_unless_its_last_session_crashed() {
+        assert_eq!(find_gap_cause(None, false), None);
+        assert_eq!(find_gap_cause(Some(0), false), Some(GapCause::HostDown));
+        for crashed_run_index in [None, Some(1), Some(2)] {
+            assert_eq!(find_gap_cause(crashed_run_index, true), Some(GapCause::Damaged), "{crashed_run_index:?}");
+        }
     }
 
     #[test]

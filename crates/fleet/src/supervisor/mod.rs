@@ -4,10 +4,18 @@
 //! whatever reason.
 
 mod actuator_logs;
+mod admission;
+mod archiver;
+mod arena;
+mod cgroup;
+mod changes;
 mod child;
+mod children;
 mod collector;
 mod config;
 mod devices;
+mod gateway_launch;
+mod gossip;
 mod hang;
 mod launch;
 mod limits;
@@ -18,96 +26,79 @@ mod ownership;
 mod plan;
 mod ports;
 mod promotion;
-pub(crate) mod readiness;
 mod record_monitor;
-pub(crate) mod relocation;
+mod releases;
 mod resolver;
+mod rollouts;
 mod scheduling;
 mod service;
-pub(crate) mod token_retirement;
+mod shedding;
+mod status_port;
+mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::PipeWriter;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::ExitStatus;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicBool;
+use std::thread::JoinHandle;
+use std::time::Instant;
 
 use anyhow::Context;
-use gerrow_airframe::AirframeLink;
 use gerrow_record::{Manifest, Process, RecordWriter};
 use gerrow_runtime::Mailbox;
-use gerrow_runtime::process::{ChildExit, Executable, read_cpu_time_ns, reap_child};
-use gerrow_runtime::recorder::{Progress, Ring};
-use rayon::prelude::*;
-use rustix::process::{Pid, Signal, kill_process};
+use gerrow_runtime::process::Executable;
+use gerrow_runtime::recorder::Progress;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use signal_hook::consts::SIGCHLD;
 
+use self::changes::Changes;
 pub use self::child::{Executor, FlightExecutor, GatewayProcess, OnboardProcess, run_child};
+use self::children::Child;
+pub use self::children::CpuTime;
 pub use self::collector::EventSender;
-use self::collector::{Collector, Source};
+use self::collector::{Collector, Source, Sources};
 pub use self::config::{
     SupervisorConfig, get_gateway_directory, list_gateway_directories, list_gateway_indexes, lock_directory,
 };
-pub(crate) use self::config::{
-    get_data_root, get_id_path, get_process_directory, list_aircraft_numbers, list_gateway_numbers,
-};
+pub(crate) use self::config::{get_data_root, get_id_path, list_aircraft_numbers};
 pub use self::hang::Hang;
-use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;
 use self::manifest_writer::ManifestWriter;
 pub use self::options::RuntimeOptions;
 pub use self::ownership::{adopt_directory, verify_directory};
-use self::plan::Plan;
-use self::promotion::{Promoter, ScheduledAircraft, SharedPid};
+use self::plan::{Plan, ProcessMemory};
+use self::promotion::{Promoter, ScheduledAircraft};
+use self::releases::ReleaseStore;
+pub use self::releases::compute_interface_hash;
 pub use self::service::{INVALID_SETTINGS_EXIT_CODE, run_service};
+use self::shedding::Shedder;
+use self::status_port::StatusPort;
+use self::store::ConfigurationStore;
 use crate::{AddressBook, Fleet, ProcessId};
 
 /// A spawn mostly waits for the child's `exec`, so a large fleet starts faster with many at once.
 const SPAWNER_THREAD_COUNT: usize = 16;
-/// How long processes have after SIGTERM until SIGKILL.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// User plus system time since the start, with that of exited processes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct CpuTime {
-    pub computers_ns: u64,
-    /// All children and the supervising process.
-    pub total_ns: u64,
-}
-
-impl CpuTime {
-    fn add_time(&mut self, process: Process, time_ns: u64) {
-        self.computers_ns += if process.is_computer() { time_ns } else { 0 };
-        self.total_ns += time_ns;
-    }
-}
-
-struct Child {
-    ring: Ring,
-    replies: Mailbox,
-    pid: SharedPid,
-    start_count: u64,
-    observed_work: Option<ObservedWork>,
-}
 
 /// A method that takes a [`ProcessId`] does nothing, or returns `None`, if the process is on another host. A gateway
 /// may be named by any of its aircraft.
 pub struct Supervisor {
     plan: Plan,
-    executable: Executable,
+    executable: Arc<Executable>,
     children: BTreeMap<ProcessId, Child>,
     owners: BTreeMap<u32, ProcessId>,
     /// A child dies with the thread that started it, so these threads live as long as the supervisor.
     spawners: rayon::ThreadPool,
     collector: Option<Collector>,
+    archiver: Option<archiver::Archiver>,
+    sources: Sources,
+    /// `None` with a key file that predates live changes.
+    changes: Option<Changes>,
     promoter: Promoter,
+    shedder: Shedder,
     /// The children's standard error, and its reader. Only `drop` removes it.
     child_output: Option<(PipeWriter, JoinHandle<()>)>,
     has_child_signal: Arc<AtomicBool>,
@@ -118,27 +109,31 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// Checks the machine and locks the directory. No process runs until [`Self::start_processes`].
-    pub fn new(config: SupervisorConfig, addresses: AddressBook) -> anyhow::Result<Self> {
+    pub fn new(config: SupervisorConfig, mut addresses: AddressBook) -> anyhow::Result<Self> {
         let directory_lock = lock_directory(&config.directory)?;
-        let plan = Plan::new(config, addresses)?;
-        let executable = Executable::open_own().context("cannot read this executable")?;
-        let mut children = BTreeMap::new();
-        for (&id, region) in &plan.rings {
-            let ring = Ring::new(plan.get_memory(region));
-            children.insert(
-                id,
-                Child {
-                    replies: ring.get_reply_mailbox(),
-                    ring,
-                    pid: SharedPid::default(),
-                    start_count: 0,
-                    observed_work: None,
-                },
-            );
+        let generation = config.keys.gateway_keys.as_ref().map(|keys| keys.authority.get_generation());
+        let open_store = |credentials| {
+            let earlier_root_keys = &config.keys.earlier_root_keys;
+            ConfigurationStore::open_directory(config.get_data_root(), credentials, earlier_root_keys, generation)
+        };
+        addresses.fleet.install_key_file(&config.keys);
+        let store = config.keys.credentials.clone().map(open_store).transpose()?;
+        for configuration in store.iter().flat_map(|store| store.take_arrivals()) {
+            addresses.fleet.install_configuration(configuration);
         }
+        let plan = Plan::new(config, addresses)?;
+        let executable = Executable::open_own().context("cannot read this executable")?.into();
+        let children = plan.processes.iter().map(|(&id, memory)| (id, Child::new(memory))).collect();
         Ok(Self {
+            changes: store.map(|store| {
+                let releases = ReleaseStore::new(&plan.config.directory, store.credentials.clone());
+                Changes::new(store, releases)
+            }),
+            sources: Sources::default(),
             collector: None,
+            archiver: None,
             promoter: Promoter::default(),
+            shedder: Shedder::new(),
             plan,
             executable,
             children,
@@ -154,23 +149,45 @@ impl Supervisor {
 
     /// Opens the record and starts all of the host's processes.
     pub fn start_processes(&mut self) -> anyhow::Result<()> {
+        self.start_status_server()?;
         self.start_recorded_processes(None)
+    }
+
+    fn start_status_server(&self) -> anyhow::Result<()> {
+        let config = &self.plan.config;
+        let stores = self.changes.as_ref().map(|changes| (changes.store.clone(), changes.releases.clone()));
+        StatusPort::new(config).start_server(self.plan.addresses.get_host_address(config.host_index), stores)
+    }
+
+    fn add_source(&self, id: ProcessId) {
+        let ProcessMemory { ring, allocation, .. } = &self.plan.processes[&id];
+        let aircraft = self.plan.list_recorded_aircraft(id);
+        let source = Source { aircraft, process: id.process, ring: ring.clone(), allocation: allocation.clone() };
+        self.sources.lock().expect("no holder panics").push(source);
     }
 
     /// Without `manifest_writer`, the caller writes the manifest.
     fn start_recorded_processes(&mut self, manifest_writer: Option<ManifestWriter>) -> anyhow::Result<()> {
-        let create_source = |(&id, child): (&ProcessId, &Child)| Source {
-            aircraft: self.plan.list_recorded_aircraft(id),
-            process: id.process,
-            ring: child.ring.clone(),
-        };
-        let sources = self.children.iter().map(create_source).collect();
-        let SupervisorConfig { fleet, host_index, directory, max_record_bytes, .. } = &self.plan.config;
-        let aircraft_count = fleet.list_aircraft(*host_index).len() as u32;
+        self.plan.processes.keys().for_each(|&id| self.add_source(id));
+        let SupervisorConfig { host_index, directory, max_record_bytes, .. } = &self.plan.config;
+        let aircraft_count = self.get_fleet().list_aircraft(*host_index).len() as u32;
         let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
-        self.collector = Some(Collector::start_threads(sources, writer, manifest_writer, fleet.aircraft_count)?);
+        let aircraft_count = self.get_fleet().aircraft_count;
+        self.collector = Some(Collector::start_threads(self.sources.clone(), writer, manifest_writer, aircraft_count)?);
+        if let Some(archive_directory) = self.plan.config.archive_directory.clone() {
+            let mirror = gerrow_record::RecordMirror {
+                data_directory: directory.clone(),
+                archive_directory,
+                name_prefix: format!("host-{host_index}-"),
+                max_bytes: self.plan.config.max_archive_bytes,
+            };
+            self.archiver = Some(archiver::Archiver::start_thread(mirror)?);
+        }
         self.promoter = Promoter::start_threads(self.iter_scheduled_aircraft())?;
-        self.spawn_processes(&self.iter_processes().collect::<Vec<_>>())
+        let (deployed, others): (Vec<_>, Vec<_>) =
+            self.iter_processes().partition(|&id| self.get_release(id).is_some());
+        self.spawn_processes(&others)?;
+        Ok(self.start_changes(deployed)?)
     }
 
     fn iter_scheduled_aircraft(&self) -> impl Iterator<Item = ScheduledAircraft> {
@@ -186,8 +203,13 @@ impl Supervisor {
         })
     }
 
+    /// Returns the fleet with the configurations that this host has installed.
     pub fn get_fleet(&self) -> &Fleet {
-        &self.plan.config.fleet
+        &self.plan.addresses.fleet
+    }
+
+    pub fn get_host_index(&self) -> usize {
+        self.plan.config.host_index
     }
 
     pub fn get_addresses(&self) -> &AddressBook {
@@ -202,13 +224,13 @@ impl Supervisor {
     /// Sets the manifest's host, placement and process count.
     pub fn describe_host(&self, manifest: &mut Manifest) {
         manifest.host_index = self.plan.config.host_index as u32;
-        self.get_fleet().describe_placement(manifest);
+        self.plan.config.fleet.describe_placement(manifest);
         manifest.process_count = self.children.len() as u64 + 1;
     }
 
     /// Returns the address of the HTTP API of the aircraft's gateway, if this host runs it.
     pub fn get_gateway_address(&self, aircraft: u32) -> Option<SocketAddr> {
-        let first_aircraft = self.get_fleet().get_gateway_aircraft(aircraft).start;
+        let first_aircraft = self.plan.config.fleet.get_gateway_aircraft(aircraft).start;
         self.plan.gateways.get(&first_aircraft).map(|gateway| gateway.listen_address)
     }
 
@@ -257,8 +279,8 @@ impl Supervisor {
 
     /// Replaces the message in the process's mailbox, which outlives the process. A gateway has one for each aircraft.
     pub fn post_message(&self, id: ProcessId, message: &impl Serialize) -> anyhow::Result<()> {
-        let Some(region) = self.plan.mailboxes.get(&id) else { return Ok(()) };
-        let result = Mailbox::new(self.plan.get_memory(region)).post_message(message);
+        let Some((allocation, region)) = self.plan.find_mailbox(id) else { return Ok(()) };
+        let result = Mailbox::new(allocation.get_memory(&region)).post_message(message);
         result.with_context(|| format!("{id} has too many faults at once"))
     }
 
@@ -267,156 +289,12 @@ impl Supervisor {
         self.children.get_mut(&id)?.replies.take_message()
     }
 
-    pub fn pause_process(&self, id: ProcessId) {
-        self.send_signal(id, Signal::STOP);
-    }
-
-    pub fn resume_process(&self, id: ProcessId) {
-        self.send_signal(id, Signal::CONT);
-    }
-
-    /// Sends SIGKILL and does not wait.
-    pub fn kill_process(&self, id: ProcessId) {
-        self.send_signal(id, Signal::KILL);
-    }
-
-    /// Kills the process if it is running and reaps it. Its data directory may then be changed.
-    pub fn kill_and_reap(&mut self, id: ProcessId) {
-        self.reap_before(id, Instant::now());
-    }
-
-    /// Calls [`Self::kill_and_reap`] and starts the process again.
-    pub fn restart_process(&mut self, id: ProcessId) -> anyhow::Result<()> {
-        let id = self.normalize_id(id);
-        self.kill_and_reap(id);
-        if self.children.contains_key(&id) { self.spawn_processes(&[id]) } else { Ok(()) }
-    }
-
-    /// Reaps and returns the processes that have exited, killed ones too. Unless a child has exited, stopped or
-    /// continued, it makes no system call, and otherwise one for each process.
-    pub fn reap_exited(&mut self) -> Vec<(ProcessId, ExitStatus)> {
-        if !self.has_child_signal.swap(false, Ordering::AcqRel) {
-            return Vec::new();
-        }
-        // One call for any child would scan them all without being preemptible, and hold up a core's frames.
-        let exits: Vec<_> = self.owners.keys().filter_map(|&pid| reap_child(pid)).collect();
-        exits.into_iter().filter_map(|exit| Some((self.account_exit(exit)?, exit.status))).collect()
-    }
-
-    /// Sends SIGKILL to each hung process, and returns those.
-    pub fn kill_hung_processes(&mut self) -> Vec<(ProcessId, Hang)> {
-        if self.last_hang_scan.elapsed() < hang::SCAN_INTERVAL {
-            return Vec::new();
-        }
-        self.last_hang_scan = Instant::now();
-        let scan_child = |(&id, child): (&ProcessId, &mut Child)| {
-            Some((
-                id,
-                detect_hang(
-                    &mut child.observed_work,
-                    id.process,
-                    child.pid.get_pid()?,
-                    child.ring.get_work_start_ns(),
-                )?,
-            ))
-        };
-        let hung: Vec<_> = self.children.iter_mut().filter_map(scan_child).collect();
-        hung.iter().for_each(|&(id, _)| self.kill_process(id));
-        hung
-    }
-
-    /// Sends SIGKILL to each process that must be restarted to use `addresses`, and returns those.
-    pub fn update_addresses(&mut self, addresses: AddressBook) -> Vec<ProcessId> {
-        self.plan.update_addresses(addresses);
-        self.iter_processes().filter(|id| !id.process.is_onboard()).inspect(|&id| self.kill_process(id)).collect()
-    }
-
-    pub fn measure_cpu_time(&self) -> CpuTime {
-        let mut time = self.reaped_cpu_time;
-        for (pid, process) in self.owners.iter().map(|(&pid, id)| (pid, id.process)) {
-            time.add_time(process, read_cpu_time_ns(pid).unwrap_or(0));
-        }
-        time.add_time(Process::RUNNER, read_cpu_time_ns(std::process::id()).unwrap_or(0));
-        time
-    }
-
-    /// Returns the mean proportional set size of the running processes other than gateways.
-    pub fn measure_mean_pss_kib(&self) -> Option<u64> {
-        let pids = self.owners.iter().filter(|(_, id)| id.process != Process::GATEWAY).map(|(pid, _)| pid);
-        let sizes_kib: Vec<_> =
-            pids.filter_map(|pid| limits::read_field(&format!("/proc/{pid}/smaps_rollup"), "Pss:")).collect();
-        sizes_kib.iter().sum::<u64>().checked_div(sizes_kib.len() as u64)
-    }
-
     /// Stops all processes and completes the record. Returns the value for `Manifest::dropped_block_count`.
     pub fn finish_record(mut self) -> anyhow::Result<u64> {
         self.stop_processes();
-        self.collector.take().map_or(Ok(0), Collector::finish_record)
-    }
-
-    fn stop_processes(&mut self) {
-        for region in self.plan.devices.links.values() {
-            AirframeLink::announce_host_stop(&self.plan.get_memory(region));
-        }
-        // The lanes go first, or they would record the shutdown of the others as missed frames.
-        let (first, rest): (Vec<_>, Vec<_>) = self.iter_processes().partition(|id| id.process.get_lane().is_some());
-        for group in [first, rest] {
-            for &id in &group {
-                [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| self.send_signal(id, signal));
-            }
-            let deadline = Instant::now() + STOP_TIMEOUT;
-            group.into_iter().for_each(|id| self.reap_before(id, deadline));
-        }
-    }
-
-    /// Waits until the process has exited, and kills it at `deadline`.
-    fn reap_before(&mut self, id: ProcessId, deadline: Instant) {
-        let Some(pid) = self.get_pid(id) else { return };
-        let exit = loop {
-            if let Some(exit) = reap_child(pid) {
-                break exit;
-            }
-            if Instant::now() >= deadline {
-                self.kill_process(id);
-            }
-            thread::sleep(Duration::from_micros(200));
-        };
-        self.account_exit(exit);
-    }
-
-    fn account_exit(&mut self, exit: ChildExit) -> Option<ProcessId> {
-        let id = self.owners.remove(&exit.pid)?;
-        let child = self.children.get_mut(&id)?;
-        child.pid.set_pid(None);
-        child.ring.set_work_start(None);
-        self.reaped_cpu_time.add_time(id.process, exit.cpu_time_ns);
-        Some(id)
-    }
-
-    fn spawn_processes(&mut self, ids: &[ProcessId]) -> anyhow::Result<()> {
-        let (output, _) = self.child_output.as_ref().expect("only `drop` removes the output");
-        let spawn_process = |&id: &ProcessId| {
-            let launch = self.plan.create_launch(id, self.children[&id].start_count);
-            launch
-                .spawn_process(&self.executable, &self.plan.shared_file, output)
-                .with_context(|| format!("cannot start {id}"))
-        };
-        let results: Vec<_> = self.spawners.install(|| ids.par_iter().map(spawn_process).collect());
-        for (&id, result) in ids.iter().zip(&results) {
-            if let (Some(child), &Ok(pid)) = (self.children.get_mut(&id), result) {
-                child.pid.set_pid(Some(pid));
-                child.start_count += 1;
-                self.owners.insert(pid, id);
-            }
-        }
-        results.into_iter().try_for_each(|result| result.map(drop))
-    }
-
-    fn send_signal(&self, id: ProcessId, signal: Signal) {
-        if let Some(pid) = self.get_pid(id).and_then(|pid| Pid::from_raw(pid as i32)) {
-            // It can't fail for an unreaped child.
-            let _ = kill_process(pid, signal);
-        }
+        let result = self.collector.take().map_or(Ok(0), Collector::finish_record);
+        self.archiver.take().into_iter().for_each(archiver::Archiver::finish_archive);
+        result
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keeps a host from starting on another fleet's data directory. See `journal/fleet-identity.md`.
+//! Keeps a host from starting on another fleet's data directory. See `journal/decisions/fleet-identity.md`.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,23 +6,24 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use gerrow_airframe::{CheckpointOwner, adopt_checkpoint, read_checkpoint_owner};
-use gerrow_gateway::{FleetId, adopt_journal, verify_journal_owner, verify_owner};
+use gerrow_journal::{FleetId, adopt_journal, verify_journal_owner, verify_owner};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::{Process, Role};
 use gerrow_runtime::Storage;
 use gerrow_runtime::files::{
-    create_directory_durably, create_inherited_directory, describe_denied_access, inherit_owner,
+    create_directory_durably, create_inherited_directory, describe_denied_access, inherit_owner, replace_file,
 };
 
+use super::admission::{EarlierMarker, verify_layout};
 use super::log::log_warning;
-use super::token_retirement::adopt_record;
 use super::{SupervisorConfig, get_id_path, list_aircraft_numbers, lock_directory};
 use crate::ProcessId;
 use crate::identity::{read_fleet_id, write_fleet_id};
-use crate::layout::Marker;
 
 /// The files of a process's directory from which it starts.
 const STORED_FILE_NAMES: [&str; 4] = ["entries", "checkpoint", "journal.sqlite", "journal.sqlite-wal"];
+/// In the data root. It names the keys under which all of the directory's data was written, and is empty if that is unknown.
+const KEY_DIGEST_FILE_NAME: &str = "key-digest";
 
 /// Fails if the directory, or a journal or a checkpoint in it, belongs to another fleet, and otherwise returns the ID that the directory
 /// names. It writes nothing.
@@ -42,7 +43,7 @@ pub fn verify_directory(config: &SupervisorConfig) -> Result<Option<FleetId>> {
     };
     verify_owner(&config.directory, stored_id, own_id, iter_logs().flat_map(iter_commands))?;
     // A log names no fleet. If the directory has had no other secret, its signatures show one that was copied there.
-    let stored_digest = Marker::read_file(&config.directory).and_then(|marker| marker.key_digest);
+    let stored_digest = read_key_digest(config);
     if stored_digest.is_some() && stored_digest == config.keys.compute_digest() {
         iter_logs().try_for_each(|id| verify_owner(&config.get_data_directory(id), None, own_id, iter_commands(id)))?;
     }
@@ -53,7 +54,22 @@ pub fn verify_directory(config: &SupervisorConfig) -> Result<Option<FleetId>> {
     for aircraft in config.fleet.list_aircraft(config.host_index) {
         verify_checkpoint_owner(config, aircraft)?;
     }
-    Ok(stored_id)
+    verify_layout(config).map(|()| stored_id)
+}
+
+fn read_key_digest(config: &SupervisorConfig) -> Option<String> {
+    let stored = fs::read_to_string(config.get_data_root().join(KEY_DIGEST_FILE_NAME)).ok();
+    stored.or_else(|| EarlierMarker::read_file(&config.directory)?.key_digest)
+}
+
+fn update_key_digest(config: &SupervisorConfig) -> Result<()> {
+    let stored = read_key_digest(config);
+    let is_blank = list_aircraft_numbers(&config.directory).unwrap_or_default().is_empty();
+    let digest = config.keys.compute_digest().filter(|digest| is_blank || stored.as_ref() == Some(digest));
+    match digest.unwrap_or_default() {
+        digest if digest == stored.unwrap_or_default() => Ok(()),
+        digest => replace_file(&config.get_data_root().join(KEY_DIGEST_FILE_NAME), digest.as_bytes()),
+    }
 }
 
 fn verify_checkpoint_owner(config: &SupervisorConfig, aircraft: u32) -> Result<()> {
@@ -72,10 +88,11 @@ fn verify_checkpoint_owner(config: &SupervisorConfig, aircraft: u32) -> Result<(
 
 /// Calls [`verify_directory`], and stores this fleet's ID in the directory.
 pub fn claim_directory(config: &SupervisorConfig) -> Result<()> {
-    if let (None, Some(id)) = (verify_directory(config)?, config.keys.fleet_id) {
-        // A full disk must not keep the aircraft from flying; the next start tries again.
-        store_id(config, id).unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")));
-    }
+    let stored_id = verify_directory(config)?;
+    let new_id = config.keys.fleet_id.filter(|_| stored_id.is_none());
+    // A full disk must not keep the aircraft from flying; the next start tries again.
+    (new_id.map_or(Ok(()), |id| store_id(config, id)).and_then(|()| update_key_digest(config)))
+        .unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")));
     Ok(())
 }
 
@@ -99,8 +116,7 @@ pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
     for directory in list_journal_directories(config) {
         adopt_journal(&directory, id).with_context(|| format!("cannot adopt {}", directory.display()))?;
     }
-    if let Some(old_id) = read_fleet_id(&get_id_path(&config.directory))? {
-        adopt_record(&config.directory, old_id, id)?;
+    if read_fleet_id(&get_id_path(&config.directory))?.is_some() {
         fs::remove_file(get_id_path(&config.directory))?;
     }
     create_inherited_directory(&config.get_data_root())?;
@@ -111,11 +127,9 @@ pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
     }
     store_id(config, id)?;
     inherit_owner(&get_id_path(&config.directory))?;
-    if let Some(mut marker) = Marker::read_file(&config.directory) {
-        marker.key_digest = None;
-        marker.write_file(&config.directory)?;
-        inherit_owner(&Marker::get_path(&config.directory))?;
-    }
+    let digest_path = config.get_data_root().join(KEY_DIGEST_FILE_NAME);
+    replace_file(&digest_path, b"")?;
+    inherit_owner(&digest_path)?;
     Ok(id)
 }
 

@@ -3,7 +3,7 @@
 //! Priorities fall in the order of a core's phases, which is the order of the deadlines except where one *cycle* of
 //! phases follows another. So a thread on each core *promotes* the aircraft whose frame of the previous cycle is
 //! unfinished above all others, until their next frame begins. Without a backlog it changes nothing
-//! (journal/deadline-order.md).
+//! (journal/decisions/deadline-order.md).
 
 use std::collections::BTreeMap;
 use std::io;

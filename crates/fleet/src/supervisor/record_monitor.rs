@@ -4,27 +4,27 @@ use std::time::{Duration, Instant};
 
 use gerrow_record::{RecordError, RecordWriter};
 
-use super::collector::Source;
+use super::collector::Sources;
 use super::log::log_warning;
 
 /// Long enough that start-up is a small part of the measured rate.
 const RATE_INTERVAL: Duration = Duration::from_secs(300);
 
 pub struct RecordMonitor {
-    sources: Vec<Source>,
+    sources: Sources,
     was_failing: bool,
     /// `None` once the retention has been printed.
     start: Option<Instant>,
 }
 
 impl RecordMonitor {
-    pub fn new(sources: Vec<Source>) -> Self {
+    pub fn new(sources: Sources) -> Self {
         Self { sources, was_failing: false, start: Some(Instant::now()) }
     }
 
     pub fn observe_writer(&mut self, writer: &RecordWriter, manifest_error: Option<&RecordError>) {
         let mut first_error = None;
-        for source in &self.sources {
+        for source in self.sources.lock().expect("no holder panics").iter() {
             let error = manifest_error
                 .or_else(|| source.aircraft.iter().find_map(|&aircraft| writer.get_write_error(aircraft)));
             source.ring.set_record_failing(error.is_some());

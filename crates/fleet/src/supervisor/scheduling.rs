@@ -3,7 +3,7 @@
 //! At one priority, a frame waits in its core's queue at each of its four hops. Once the queue is 5 ms long every frame
 //! is late, and the work for missed frames keeps it that long. So on one host a core's aircraft get falling priorities in
 //! the order of their phases. Each frame then runs to completion, and overload costs only the frames that don't fit
-//! (journal/overload.md).
+//! (journal/decisions/overload.md).
 
 use std::collections::BTreeMap;
 
@@ -30,7 +30,7 @@ pub fn assign_aircraft(
     permitted_priority: i32,
 ) -> BTreeMap<u32, Assignment> {
     let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
-    ids.sort_by_key(|id| fleet.compute_phase_index(id.aircraft));
+    ids.sort_by_key(|id| fleet.get_phase_ns(id.aircraft));
     for (index, id) in ids.into_iter().enumerate() {
         aircraft_by_core.entry(cores[index % cores.len()]).or_default().push(id.aircraft);
     }
@@ -49,6 +49,13 @@ pub fn assign_aircraft(
         }
     }
     assignments
+}
+
+/// Returns the assignment of an aircraft that comes to the host in flight: the least used core, and the lowest priority.
+pub fn assign_added_aircraft(assignments: &BTreeMap<u32, Assignment>, cores: &[usize]) -> Assignment {
+    let count_aircraft = |core: &&usize| assignments.values().filter(|assignment| assignment.core == **core).count();
+    let core = *cores.iter().min_by_key(count_aircraft).expect("a process has a core");
+    Assignment { core, priority: MIN_FRAME_PRIORITY, promoted_priority: MIN_FRAME_PRIORITY }
 }
 
 #[cfg(test)]
@@ -73,7 +80,7 @@ mod tests {
     #[test]
     fn aircraft_with_one_placement_have_consecutive_phases() {
         let fleet = create_fleet(6, 14, Topology::THREE_LANES);
-        let phase_indexes: Vec<_> = (0..14).map(|aircraft| fleet.compute_phase_index(aircraft)).collect();
+        let phase_indexes: Vec<_> = (0..14).map(|aircraft| fleet.get_phase_index(aircraft)).collect();
         assert_eq!(phase_indexes, [0, 3, 6, 8, 10, 12, 1, 4, 7, 9, 11, 13, 2, 5]);
     }
 

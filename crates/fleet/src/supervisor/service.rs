@@ -3,9 +3,9 @@
 //! Once they have started, no failure of a process, a disk, a name server or the terminal ends or blocks this loop.
 
 use std::collections::BTreeMap;
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, TcpStream};
 use std::os::unix::process::ExitStatusExt;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,14 +20,13 @@ use signal_hook::low_level::signal_name;
 use super::log::{log_status, log_warning};
 use super::manifest_writer::ManifestWriter;
 use super::ownership::claim_directory;
-use super::relocation::admit_host;
-use super::resolver::start_resolver;
+use super::resolver::Resolver;
 use super::{Supervisor, SupervisorConfig};
 use crate::{AddressBook, ProcessId};
 
 /// The exit code of a process whose settings the user must change. At its first start, that ends the supervisor.
 pub const INVALID_SETTINGS_EXIT_CODE: u8 = 78;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The least time between two restarts of a process that fails by itself, so that a crash loop stays cheap.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -40,25 +39,67 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
         !config.has_user_drivers || config.external_airframe.is_none(),
         "--airframe needs simulated devices, and this program has its own drivers"
     );
-    // A scenario's logs are signed with other keys.
-    ensure!(
-        !Manifest::read_file(&directory).is_ok_and(|previous| previous.kind != FlightKind::Up),
-        "{} holds the record of a scenario; choose another data directory",
-        directory.display()
-    );
-    let resolver = start_resolver(config.fleet.clone(), config.host_index, || is_stop_requested(&mut signals))?;
-    let Some((addresses, address_updates)) = resolver else { return Ok(()) };
+    if let Ok(previous) = Manifest::read_file(&directory) {
+        let path = directory.display();
+        // A scenario's logs are signed with other keys.
+        ensure!(
+            previous.kind == FlightKind::Up,
+            "{path} holds the record of a scenario; choose another data directory"
+        );
+        if let Some(change) = config.law.definition.find_incompatibility(&previous.law.definition) {
+            anyhow::bail!(
+                "{path} holds commands and settings of an earlier declaration, and in this one {change}. It was not changed. \
+                 Only append to the declaration, or choose another data directory"
+            );
+        }
+    }
+    config.keys.validate_owners(&config.fleet, config.host_index)?;
+    let resolver = Resolver::start_threads(&config)?;
+    while let Ending::AddressLost(address) = run_processes(config.clone(), &resolver, &mut signals)? {
+        log_warning(format_args!("No other host can reach this one's address; starting its processes on {address}."));
+    }
+    Ok(())
+}
+
+/// Why a host's processes were stopped.
+enum Ending {
+    StopRequested,
+    /// Their sockets are bound to an address that no longer works. This is the machine's new one.
+    AddressLost(Ipv4Addr),
+}
+
+fn run_processes(config: SupervisorConfig, resolver: &Arc<Resolver>, signals: &mut Signals) -> anyhow::Result<Ending> {
+    let Some(own_address) = resolver.wait_for_own_address(|| is_stop_requested(signals)) else {
+        return Ok(Ending::StopRequested);
+    };
+    let addresses = AddressBook::create_with_aliases(config.fleet.clone(), config.host_index, own_address);
     let mut manifest = Manifest::new(FlightKind::Up, config.law.clone(), config.fleet.aircraft_count);
     manifest.has_user_drivers = config.has_user_drivers;
-    let start = Instant::now();
-    let mut supervisor = Supervisor::new(config, addresses)?;
-    claim_directory(&supervisor.plan.config)?;
-    if !admit_host(&supervisor.plan.config, supervisor.get_addresses(), || is_stop_requested(&mut signals))? {
-        return Ok(());
+    manifest.tail_numbers = config.fleet.tail_numbers.clone();
+    let (start, directory) = (Instant::now(), config.directory.clone());
+    let mut supervisor = Supervisor::new(config.clone(), addresses)?;
+    claim_directory(&config)?;
+    supervisor.start_status_server()?;
+    let fleet = supervisor.get_fleet();
+    let is_waiting = |&aircraft: &u32| {
+        fleet.is_outdated(aircraft) && fleet.list_configured_hosts(aircraft).contains(&config.host_index)
+    };
+    if let count @ 1.. = fleet.iter_aircraft().filter(is_waiting).count() {
+        log_status(format_args!(
+            "The key file has a new secret or number of lanes, so {count} aircraft start once their gateway has answered."
+        ));
     }
+    for aircraft in fleet.list_aircraft(config.host_index).intersection(&fleet.retired_aircraft) {
+        if !fleet.is_retired(*aircraft) {
+            log_warning(format_args!("retired_aircraft lists {aircraft}, which runs until `gerrow apply` retires it."));
+        }
+    }
+    resolver.start_storing(&config);
+    resolver.follow_hosts(supervisor.plan.take_new_contacts())?;
+    supervisor.plan.publish_addresses(&resolver.table);
     supervisor.describe_host(&mut manifest);
     supervisor.start_recorded_processes(Some(ManifestWriter::new(manifest, directory)))?;
-    let result = supervise_processes(&mut supervisor, start, &address_updates, signals);
+    let result = supervise_processes(&mut supervisor, start, resolver, signals);
     supervisor.finish_record()?;
     result
 }
@@ -75,39 +116,30 @@ fn is_stop_requested(signals: &mut Signals) -> bool {
     false
 }
 
-/// Returns the next message, or `None` as soon as `is_stopping` returns true.
-pub(super) fn wait_for_message<T>(
-    receiver: &Receiver<T>,
-    mut is_stopping: impl FnMut() -> bool,
-) -> anyhow::Result<Option<T>> {
-    while !is_stopping() {
-        match receiver.recv_timeout(POLL_INTERVAL) {
-            Err(RecvTimeoutError::Timeout) => {}
-            result => return Ok(Some(result?)),
-        }
-    }
-    Ok(None)
-}
-
 fn supervise_processes(
     supervisor: &mut Supervisor,
     start: Instant,
-    address_updates: &Receiver<AddressBook>,
-    mut signals: Signals,
-) -> anyhow::Result<()> {
+    resolver: &Arc<Resolver>,
+    signals: &mut Signals,
+) -> anyhow::Result<Ending> {
     let mut restarts = Restarts::default();
     let is_gateway = |id: &ProcessId| id.process == Process::GATEWAY;
     let mut starting_gateways: Vec<_> = supervisor.iter_processes().filter(is_gateway).collect();
     let mut is_flying = false;
     log_status(format_args!("Started {} processes.", supervisor.iter_processes().len()));
     loop {
-        if is_stop_requested(&mut signals) {
-            return Ok(());
+        if is_stop_requested(signals) {
+            return Ok(Ending::StopRequested);
         }
-        for id in address_updates.try_iter().flat_map(|addresses| supervisor.update_addresses(addresses)) {
-            log_warning(format_args!("{id} needs the new addresses; restarting it"));
-            restarts.schedule_restart(id);
+        if let Some(address) = resolver.find_replacement_address() {
+            return Ok(Ending::AddressLost(address));
         }
+        supervisor.apply_changes();
+        supervisor.shed_overload();
+        if let Err(error) = resolver.follow_hosts(supervisor.plan.take_new_contacts()) {
+            log_warning(format_args!("warning: cannot look up a host: {error:#}"));
+        }
+        supervisor.plan.publish_addresses(&resolver.table);
         restarts.restart_failed_processes(supervisor)?;
         starting_gateways.retain(|id| !announce_gateway(supervisor, id.aircraft));
         if !is_flying && supervisor.list_inactive_aircraft().is_empty() {
@@ -175,8 +207,11 @@ fn announce_gateway(supervisor: &Supervisor, first_aircraft: u32) -> bool {
     let Some(address) = supervisor.get_gateway_address(first_aircraft) else { return true };
     let is_listening = TcpStream::connect_timeout(&address, POLL_INTERVAL).is_ok();
     if is_listening {
-        let aircraft = supervisor.get_fleet().get_gateway_aircraft(first_aircraft);
-        log_status(format_args!("Gateway of aircraft {} to {}: http://{address}", aircraft.start, aircraft.end - 1));
+        let gateway = &supervisor.plan.gateways[&first_aircraft];
+        log_status(match gateway.base_aircraft.clone().last() {
+            Some(last) => format!("Gateway of aircraft {first_aircraft} to {last}: http://{address}"),
+            None => format!("Gateway {}: http://{address}", gateway.member.gateway_index),
+        });
     }
     is_listening
 }

@@ -35,12 +35,18 @@ pub fn create_router() -> Router<Gateway> {
     let page = ("/", "text/html; charset=utf-8", include_str!("../../console/index.html"));
     let assets = embed_assets! {
         "image/svg+xml": "icon.svg";
-        "text/css; charset=utf-8": "style.css";
+        "text/css; charset=utf-8": "style.css", "map.css";
+        "text/plain; charset=utf-8": "vendor/LICENSES.txt";
+        "application/json": "vendor/airports.json", "vendor/countries.json";
+        "text/javascript; charset=utf-8":
+            "map.js", "map-base.js", "map-canvas.js", "map-flight.js", "map-route.js", "signals.js", "signal-plots.js",
+            "vendor/openlayers.js";
         "text/javascript; charset=utf-8":
             "actions.js", "aircraft.js", "alerts.js", "api.js", "command.js", "connection.js", "dialog.js", "dom.js",
-            "events.js", "fleet.js", "hazards.js", "history.js", "input.js", "main.js", "outcomes.js", "plot.js",
-            "polling.js", "processes.js", "route.js", "search.js", "setpoints.js", "storage.js", "submissions.js",
-            "table.js", "telemetry.js";
+            "effects.js", "events.js", "fleet.js", "forms.js", "hazards.js", "history.js", "ids.js", "input.js",
+            "limiter.js",
+            "main.js", "outcomes.js", "plot.js", "polling.js", "processes.js", "route.js", "search.js", "setpoints.js",
+            "storage.js", "submissions.js", "table.js", "telemetry.js";
     };
     assets.into_iter().chain([page]).fold(Router::new(), |router, (path, content_type, contents)| {
         let serve_asset = async move |State(gateway): State<Gateway>| {

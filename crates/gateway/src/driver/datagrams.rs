@@ -1,19 +1,19 @@
-//! The datagrams between the leader and the aircraft, which pass through a follower where [`super::routes`] says so.
+//! The packets between the leader and the relays, which pass through a follower where their [`Route`] says so.
 
 use std::net::SocketAddr;
 
-use gerrow_protocol::message::Message;
-use gerrow_protocol::node::Action;
-use gerrow_protocol::wire::{MAX_DATAGRAM_BYTES, peek_header};
+use gerrow_gateway_core::leader::UplinkNode;
+use gerrow_gateway_core::reporter::PAUSE_NS;
+use gerrow_journal::inbox::Relay;
+use gerrow_protocol::message::{Heartbeat, Message, RoleReport};
+use gerrow_protocol::wire::{Codec, WIRE_VERSION, peek_header};
+use gerrow_relay::{Form, MAX_PACKET_BYTES, Route, peek_packet_header};
 use gerrow_runtime::clock::read_monotonic_ns;
 
-use super::events::PAUSE_NS;
-use super::routes::Probe;
-use super::{Driver, Effects, MAX_PASS_DATAGRAMS, UplinkNode};
-use crate::inbox::Relay;
+use super::aircraft::PacketStage;
+use super::{Driver, MAX_TURN_DATAGRAMS};
 
-/// A follower forwards at most this many datagrams after each one that it sends, since it can't authenticate them. A
-/// machine gets 5 probes a second, and 400 aircraft send 10,000 heartbeats.
+/// A follower forwards at most this many packets after each one that it sends, since it can't authenticate them.
 const FORWARDING_CREDIT: usize = 4096;
 /// Exceeds what the socket's buffer holds, and ends the loop under a flood.
 const MAX_DISCARDED_DATAGRAMS: usize = 65_536;
@@ -25,99 +25,95 @@ pub struct Forwarding {
     credit: usize,
 }
 
-impl Effects<'_> {
-    pub(super) fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) {
-        self.send_through_replica(self.routes.get_replica(address.ip()), address, datagram);
-    }
-
-    /// A failed send is a lost datagram, which the protocol repeats. An aircraft reports to the replica that last sent
-    /// to it, so a leader that may have been replaced stays silent.
-    fn send_through_replica(&self, replica: usize, address: SocketAddr, datagram: &[u8]) {
-        if !self.group.has_lease() {
-            return;
-        }
-        if replica == self.group.membership.own_index {
-            let _ = self.socket.send_to(datagram, address);
-        } else {
-            self.group.send_relay(replica, Relay::ToAircraft { address, datagram: datagram.to_vec() });
-        }
-    }
-}
-
 impl<N: UplinkNode> Driver<'_, N> {
-    /// Handles the waiting datagrams, and returns how many there were.
+    /// Reads the waiting packets, and returns how many there were.
     pub(super) fn receive_datagrams(&mut self) -> usize {
         self.discard_backlog_after_pause();
-        let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
-        let mut datagram_count = 0;
-        while datagram_count < MAX_PASS_DATAGRAMS
-            && let Ok(byte_count) = self.effects.socket.recv(&mut buffer)
+        let (mut buffer, mut packet_count) = ([0; MAX_PACKET_BYTES], 0);
+        let replica = self.gateway.get_group().membership.own_index;
+        while packet_count < MAX_TURN_DATAGRAMS
+            && let Ok((byte_count, SocketAddr::V4(address))) = self.socket.recv_from(&mut buffer)
         {
-            datagram_count += 1;
-            let datagram = &buffer[..byte_count];
-            if self.term.is_some() {
-                self.handle_datagram(datagram, self.effects.group.membership.own_index);
-            } else if self.forwarding.credit > 0 {
-                self.forwarding.credit -= 1;
-                self.effects.group.send_relay(self.forwarding.leader, Relay::ToLeader { datagram: datagram.to_vec() });
-            }
+            packet_count += 1;
+            self.receive_packet(Route { replica, address }, &buffer[..byte_count]);
         }
-        self.gateway.get_metrics().received_datagrams.inc_by(datagram_count as u64);
-        datagram_count
+        self.gateway.get_metrics().received_datagrams.inc_by(packet_count as u64);
+        packet_count
+    }
+
+    fn receive_packet(&mut self, route: Route, packet: &[u8]) {
+        let Some(header) = peek_packet_header(packet) else {
+            // A release without relays sends plain datagrams, from which the status names the mismatch.
+            let header = peek_header(packet).filter(|header| header.version < WIRE_VERSION);
+            if let Some(index) = header.and_then(|header| self.find_index(header.aircraft)) {
+                self.call_leader(|leader, context| leader.handle_datagram(context, index, packet));
+            }
+            return;
+        };
+        let (Some(index), group) = (self.find_index(header.path.aircraft), self.gateway.get_group()) else { return };
+        if self.leadership.is_some() {
+            return self.turn_work.entry(index).or_default().packets.push((
+                PacketStage::Received,
+                route,
+                packet.to_vec(),
+            ));
+        }
+        let leader = if header.form == Form::Hello {
+            self.ground_links.call_link(index, |link| link.handle_packet(read_monotonic_ns(), route, packet, |_| {}));
+            group.view.borrow().leader.as_ref().map(|leader| leader.index).filter(|&leader| leader != route.replica)
+        } else {
+            self.forwarding.credit = self.forwarding.credit.saturating_sub(1);
+            (self.forwarding.credit > 0).then_some(self.forwarding.leader)
+        };
+        if let Some(leader) = leader {
+            group.send_relay(leader, Relay::ToLeader { source: route.address, datagram: packet.to_vec() });
+        }
     }
 
     /// A heartbeat's age starts when it is read, so one that has waited in the socket would look new.
     pub(super) fn discard_backlog_after_pause(&mut self) {
         let now_ns = read_monotonic_ns();
         if now_ns - std::mem::replace(&mut self.last_receive_ns, now_ns) > PAUSE_NS {
-            let _ = (0..MAX_DISCARDED_DATAGRAMS).try_for_each(|_| self.effects.socket.recv(&mut [0]).map(drop));
+            let _ = (0..MAX_DISCARDED_DATAGRAMS).try_for_each(|_| self.socket.recv(&mut [0]).map(drop));
+            self.turn_work.clear();
             self.statuses.start_handover(now_ns);
         }
     }
 
     pub(super) fn handle_relay(&mut self, sender: usize, relay: Relay) {
         match relay {
-            Relay::ToAircraft { address, datagram } if self.term.is_none() => {
+            Relay::ToAircraft { address, datagram } if self.leadership.is_none() => {
                 self.forwarding = Forwarding { leader: sender, credit: FORWARDING_CREDIT };
-                let _ = self.effects.socket.send_to(&datagram, address);
+                let _ = self.socket.send_to(&datagram, address);
             }
-            Relay::ToLeader { datagram } if self.term.is_some() => self.handle_datagram(&datagram, sender),
+            Relay::ToLeader { source, datagram } if self.leadership.is_some() => {
+                self.receive_packet(Route { replica: sender, address: source }, &datagram)
+            }
+            Relay::MissedHeartbeat { datagram } => _ = self.store_missed_heartbeat(&datagram),
             _ => {}
         }
     }
 
-    /// A probe depends on no write, so it waits for no commit.
-    pub(super) fn send_probes(&mut self, now_ns: i64) {
-        for Probe { index, process, nonce, replica } in self.effects.routes.poll_probes(now_ns) {
-            self.slots[index].node.borrow().send_request(process, &Message::Challenge { nonce }, &mut self.outbox);
-            for action in self.outbox.actions.drain(..) {
-                if let Action::Send { class, datagram, .. } = action {
-                    let address = self.links[index].addresses[process.get_index()][class as usize];
-                    self.effects.send_through_replica(replica, address, &self.outbox.bytes[datagram]);
-                }
-            }
-            self.outbox.clear();
-        }
+    /// Returns `None` unless `datagram` is the authentic heartbeat of a lane.
+    fn store_missed_heartbeat(&self, datagram: &[u8]) -> Option<()> {
+        let aircraft = peek_header(datagram)?.aircraft;
+        let node = &self.links[self.find_index(aircraft)?].node;
+        let opened = Codec { keys: node.keys.clone(), fingerprint: node.fingerprint }.open_datagram(datagram).ok()?;
+        opened.sender.get_lane()?;
+        let Message::Heartbeat(Heartbeat { report: RoleReport::Surfaces(report), .. }) = opened.message else {
+            return None;
+        };
+        self.gateway.add_missed_report(aircraft, *report);
+        Some(())
     }
 
-    /// `replica` is the index of the replica whose socket received `datagram`.
-    fn handle_datagram(&mut self, datagram: &[u8], replica: usize) {
-        let aircraft_range = self.gateway.get_aircraft_range();
-        let Some(header) = peek_header(datagram).filter(|header| aircraft_range.contains(&header.aircraft)) else {
-            return;
-        };
-        let (index, process) = (self.get_index(header.aircraft), header.sender);
-        self.call_node(index, |node, now_ns, outbox| node.handle_datagram(now_ns, datagram, outbox));
-        self.collect_observations(index, process);
-        if let Some(heartbeat) = self.slots[index].node.borrow().get_heartbeat(process) {
-            self.has_stop_notice |= heartbeat.is_stopping;
-            self.effects.routes.observe_nonce(
-                self.links[index].get_host(process),
-                (index, process),
-                heartbeat.nonce,
-                replica,
-            );
+    /// Stores a heartbeat that an outage has held back, and passes it on to the followers.
+    pub(super) fn share_missed_heartbeat(&self, datagram: Vec<u8>) {
+        if self.store_missed_heartbeat(&datagram).is_some() {
+            let group = self.gateway.get_group();
+            for (peer_index, _) in group.list_peers() {
+                group.send_relay(peer_index, Relay::MissedHeartbeat { datagram: datagram.clone() });
+            }
         }
-        self.due_indexes.push(index);
     }
 }

@@ -1,196 +1,166 @@
-//! The aircraft's statuses on every replica. Only the leader hears the aircraft, and it tells the others.
-//!
-//! A new leader's state machines start without any knowledge. The table carries over what the last leader knew, so that
-//! no value goes back (journal/status-age.md).
+//! Refreshes and publishes the aircraft's statuses. Only the leader hears the aircraft, and it tells the other replicas.
 
-use gerrow_protocol::message::FrameRecord;
-use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, JournalSummary, Uplink};
-use gerrow_record::Epoch;
+use std::collections::BTreeMap;
 
-use crate::inbox::TimedStatus;
-use crate::status::{advance_status, has_changed};
-use crate::{AircraftLink, MILLISECOND_NS};
+use gerrow_gateway_core::events::{AlertLatch, Collector};
+use gerrow_gateway_core::leader::UplinkNode;
+use gerrow_gateway_core::refresh::RefreshKind;
+use gerrow_gateway_core::reporter::RefreshWrites;
+use gerrow_gateway_core::status::is_uplink_down;
+use gerrow_gateway_core::status_table::{StatusRow, TimedStatus};
+use gerrow_gateway_core::{Time, select_elements};
+use gerrow_record::Process;
+use gerrow_relay::GroundLink;
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_uplink::{AircraftStatus, JournalSummary, Uplink};
 
-/// A new or resumed leader has heard no process yet. For this long, that does not replace the previous status.
-const HANDOVER_NS: i64 = 1000 * MILLISECOND_NS;
-/// `unreachable` waits this much longer, since a lane's first answer takes a ground round trip of up to 1.4 s.
-const UNREACHABLE_DELAY_NS: i64 = 500 * MILLISECOND_NS;
-/// After an aircraft's first answer, the others have this long, which covers jitter and three lost challenges.
-const ANSWER_TIMEOUT_NS: i64 = 600 * MILLISECOND_NS;
-/// The estimate of the frame time lags by less. A record that is further ahead is from before the time went back.
-const MAX_RECORD_LEAD_NS: i64 = 500 * MILLISECOND_NS;
+use super::{Driver, Leadership, read_time};
+use crate::{AircraftLink, Gateway, MILLISECOND_NS};
+
+/// Bounds the work that a lying process can cause with notices of its stop.
+const MIN_STOP_REFRESH_INTERVAL_NS: i64 = 10 * MILLISECOND_NS;
+/// About 30 kB, behind which a heartbeat of Raft may wait.
+const MAX_MESSAGE_STATUSES: usize = 32;
 
 pub fn create_initial_status(link: &AircraftLink) -> AircraftStatus {
     Uplink::new(link.node.clone(), JournalSummary::default(), 0).get_status(0)
 }
 
-#[derive(Default)]
-struct Row {
-    latest: Option<TimedStatus>,
-    /// It stays while the aircraft is unreachable.
-    newest_record: Option<FrameRecord>,
-    /// The epoch of the latest `missed_frame_count`.
-    counter_epoch: Option<Epoch>,
-    /// On a long ground link, the handover lasts until this time.
-    answer_deadline_ns: i64,
+/// Returns the copy of `timed` that this replica shows.
+fn copy_status(timed: &TimedStatus, is_record_failing: bool) -> TimedStatus {
+    let mut copy = timed.clone();
+    if is_record_failing && !copy.status.unrecorded.contains(&Process::GATEWAY) {
+        copy.status.unrecorded.push(Process::GATEWAY);
+    }
+    copy
 }
 
-pub struct StatusTable {
-    rows: Vec<Row>,
-    handover_end_ns: i64,
+/// What the aircraft of one refresh share.
+#[derive(Clone, Copy)]
+struct RefreshContext<'a> {
+    gateway: &'a Gateway,
+    now: Time,
+    /// Whether the statuses may cause events and alerts.
+    is_observable: bool,
+    is_writable: bool,
+    is_record_failing: bool,
 }
 
-impl StatusTable {
-    pub fn new(aircraft_count: usize) -> Self {
-        Self { rows: (0..aircraft_count).map(|_| Row::default()).collect(), handover_end_ns: 0 }
+struct RefreshJob<'a, N> {
+    aircraft: u32,
+    kind: RefreshKind,
+    node: &'a mut N,
+    link: &'a GroundLink,
+    collector: &'a mut Collector,
+    latch: &'a mut AlertLatch,
+    row: StatusRow<'a>,
+}
+
+impl<N: UplinkNode> RefreshJob<'_, N> {
+    /// Publishes the aircraft's status. Returns what the leader must store, and the status that the followers need.
+    fn run_job(mut self, context: RefreshContext) -> (RefreshWrites, Option<TimedStatus>) {
+        let (RefreshContext { gateway, now, .. }, aircraft) = (context, self.aircraft);
+        let mut status = (*self.node).borrow().get_status(self.node.convert_to_local_ns(now.monotonic_ns));
+        status.links = self.link.list_statuses(now.monotonic_ns);
+        status.accepts_commands &= !is_uplink_down(&status);
+        let timed = self.row.suppress_unconfirmed_silence(TimedStatus { aircraft, status, time_ns: now.monotonic_ns });
+        let writes = match context.is_observable && !gateway.is_retired(aircraft) {
+            true => self.collector.observe_refresh(
+                (aircraft, self.latch),
+                now,
+                (&timed.status, self.kind),
+                context.is_writable,
+            ),
+            false => RefreshWrites::default(),
+        };
+        let Some(timed) = self.row.observe_own_status(timed) else { return (writes, None) };
+        let has_changed = gateway.publish_status(copy_status(timed, context.is_record_failing));
+        let is_relayed = (has_changed || self.kind == RefreshKind::Full) && gateway.get_group().is_replicated();
+        (writes, is_relayed.then(|| copy_status(timed, context.is_record_failing)))
+    }
+}
+
+impl<N: UplinkNode + Send> Driver<'_, N> {
+    /// `is_empty` says whether the last turn has read all datagrams, and `poll_ns` is when it polled the leader.
+    pub(super) fn observe_socket(&mut self, is_empty: bool, poll_ns: i64) -> std::io::Result<()> {
+        // An aircraft answers a new leader only once it has been asked.
+        let is_empty = is_empty && !self.leadership.as_ref().is_some_and(|own| own.leader.has_overdue_poll(poll_ns));
+        let total_count = self.socket.read_drop_count()?;
+        let dropped_count = total_count.wrapping_sub(std::mem::replace(&mut self.socket_drop_count, total_count));
+        self.gateway.get_metrics().dropped_datagrams.inc_by(dropped_count.into());
+        self.statuses.reception.observe_socket(read_monotonic_ns(), is_empty, dropped_count);
+        Ok(())
     }
 
-    pub fn start_handover(&mut self, now_ns: i64) {
-        self.handover_end_ns = now_ns + HANDOVER_NS;
-    }
-
-    /// Takes a status of this replica's state machine. Returns the status to show, if there is a new one.
-    pub fn observe_own_status(&mut self, mut current: TimedStatus) -> Option<&TimedStatus> {
-        let row = &mut self.rows[current.index];
-        let has_answer = current.status.processes.iter().any(|process| process.age_ns.is_some());
-        if !has_answer && current.time_ns < self.handover_end_ns + UNREACHABLE_DELAY_NS {
-            row.answer_deadline_ns = current.time_ns + ANSWER_TIMEOUT_NS;
+    /// Refreshes the next aircraft that are due.
+    pub(super) fn refresh_statuses(&mut self) {
+        let (Some(leadership), now_ns) = (&mut self.leadership, read_monotonic_ns()) else {
+            self.gateway.get_metrics().relayed_host_count.set(0);
+            return;
+        };
+        let mut due_kinds = BTreeMap::new();
+        // An operator who restarts a machine may ask for the status at once.
+        if !leadership.stopped_indexes.is_empty() && now_ns >= leadership.stop_refresh_ns {
+            leadership.stop_refresh_ns = now_ns + MIN_STOP_REFRESH_INTERVAL_NS;
+            let indexes = std::mem::take(&mut leadership.stopped_indexes);
+            due_kinds.extend(indexes.into_iter().map(|index| (index, RefreshKind::Changes)));
         }
-        let lacks_answer = current.status.processes.iter().any(|process| process.age_ns.is_none());
-        let awaits_answers = has_answer && lacks_answer && current.time_ns < row.answer_deadline_ns;
-        if let Some(previous) = &row.latest {
-            let previous = advance_status(previous.status.clone(), current.time_ns - previous.time_ns);
-            inherit_status(&mut current.status, &previous);
-            if get_counter_epoch(&current.status).is_none_or(|epoch| Some(epoch) == row.counter_epoch) {
-                current.status.missed_frame_count = current.status.missed_frame_count.max(previous.missed_frame_count);
+        // A long turn makes several slices due, but never more than one round.
+        while let Some((indexes, kind)) = leadership.refresh.take_due_slice(now_ns) {
+            due_kinds.extend(indexes.map(|index| (index, kind)));
+        }
+        if due_kinds.get(&0) == Some(&RefreshKind::Full) {
+            self.gateway.get_metrics().relayed_host_count.set(self.ground_links.count_forwarded_hosts(now_ns) as i64);
+        }
+        if !due_kinds.is_empty() {
+            self.publish_own_statuses(due_kinds);
+        }
+    }
+
+    /// `due_kinds` is by the aircraft's index.
+    fn publish_own_statuses(&mut self, mut due_kinds: BTreeMap<usize, RefreshKind>) {
+        let (gateway, group, now) = (self.gateway, self.gateway.get_group(), read_time());
+        self.discard_backlog_after_pause();
+        // A leader without a lease may have been replaced, and the aircraft then report to its successor.
+        let Some(Leadership { leader, nodes, reporter, .. }) = self.leadership.as_mut().filter(|_| group.has_lease())
+        else {
+            return;
+        };
+        let is_observable = reporter.begin_refresh(now.monotonic_ns);
+        if is_observable {
+            let boots = group.view.borrow().boots.clone();
+            reporter.observe_replicas(leader, now, &group.list_replicas(), &boots);
+        }
+        let (is_writable, is_record_failing) = (leader.check_journal().is_ok(), self.recorder.is_failing());
+        let context = RefreshContext { gateway, now, is_observable, is_writable, is_record_failing };
+        due_kinds.retain(|&index, _| self.links[index].is_served);
+        let indexes = || due_kinds.keys().copied();
+        let parts = select_elements(nodes, indexes()).zip(select_elements(&mut reporter.collectors, indexes()));
+        let parts = parts.zip(leader.select_alert_latches(indexes()).zip(self.statuses.select_rows(indexes())));
+        let jobs =
+            Vec::from_iter(due_kinds.iter().zip(parts).map(|((&index, &kind), ((node, collector), (latch, row)))| {
+                let (aircraft, link) = (self.links[index].node.keys.get_aircraft(), self.ground_links.get_link(index));
+                RefreshJob { aircraft, kind, node, link, collector, latch, row }
+            }));
+        let mut relayed = Vec::new();
+        for (writes, status) in self.workers.map_items(jobs, |job| job.run_job(context)) {
+            leader.store_refresh_writes(writes);
+            relayed.extend(status);
+            if relayed.len() == MAX_MESSAGE_STATUSES {
+                group.broadcast_statuses(std::mem::take(&mut relayed));
             }
-            let delay_ns = if current.status.mode == AircraftMode::Unreachable { UNREACHABLE_DELAY_NS } else { 0 };
-            let is_inherited =
-                (awaits_answers || current.time_ns < self.handover_end_ns + delay_ns) && !previous.mode.is_initial();
-            if is_inherited && has_changed(&previous, &current.status) {
-                return None;
+        }
+        if !relayed.is_empty() {
+            group.broadcast_statuses(relayed);
+        }
+    }
+
+    pub(super) fn publish_leader_statuses(&mut self, statuses: Vec<TimedStatus>) {
+        for status in statuses {
+            let Some(index) = self.find_index(status.aircraft) else { continue };
+            if let Some(status) = self.statuses.get_row(index).observe_status(status) {
+                self.gateway.publish_status(copy_status(status, self.recorder.is_failing()));
             }
         }
-        self.observe_status(current)
-    }
-
-    /// Returns the status to show, unless a later one is known.
-    pub fn observe_status(&mut self, mut current: TimedStatus) -> Option<&TimedStatus> {
-        let Row { latest, newest_record, counter_epoch, .. } = &mut self.rows[current.index];
-        if latest.as_ref().is_some_and(|latest| latest.time_ns > current.time_ns) {
-            return None;
-        }
-        *counter_epoch = get_counter_epoch(&current.status).or(*counter_epoch);
-        let AircraftStatus { frame_time_ns, surfaces, .. } = &mut current.status;
-        // A lane that returns from a pause or a partition first reports the record that it had before.
-        if let Some(record) = surfaces.as_mut().and_then(|report| report.applied.as_mut()) {
-            let is_later = |newest: &FrameRecord| {
-                let is_past = |now_ns: i64| newest.frame.get_start_ns() < now_ns.saturating_add(MAX_RECORD_LEAD_NS);
-                newest.frame > record.frame && frame_time_ns.is_none_or(is_past)
-            };
-            if let Some(newest) = newest_record.take().filter(is_later) {
-                *record = newest;
-            }
-            *newest_record = Some(record.clone());
-        }
-        Some(latest.insert(current))
-    }
-}
-
-fn get_counter_epoch(status: &AircraftStatus) -> Option<Epoch> {
-    status.surfaces.as_ref()?.get_counter_epoch()
-}
-
-/// Fills in what `current` lacks because its state machine has not heard a process.
-fn inherit_status(current: &mut AircraftStatus, previous: &AircraftStatus) {
-    let mut lanes = current.processes.iter().filter(|process| process.process.get_lane().is_some());
-    if !previous.mode.is_initial() && lanes.all(|lane| lane.age_ns.is_none()) {
-        current.mode = AircraftMode::Unreachable;
-    }
-    for (process, earlier) in current.processes.iter_mut().zip(&previous.processes) {
-        if process.age_ns.is_none() {
-            (process.age_ns, process.pid) = (earlier.age_ns, earlier.pid);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use gerrow_protocol::message::LaneReport;
-    use gerrow_protocol::uplink::Health;
-    use gerrow_record::Frame;
-
-    use super::*;
-    use crate::http::tests::create_healthy_status;
-
-    #[test]
-    fn record_goes_back_only_with_the_frame_time() {
-        let mut table = StatusTable::new(1);
-        let (report, record): (LaneReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
-        for (time_frame, reported_frame, expected) in [(900, 900, 900), (910, 750, 900), (920, 920, 920), (20, 19, 19)]
-        {
-            let applied = Some(FrameRecord { frame: Frame(reported_frame), ..record.clone() });
-            let (surfaces, frame_time_ns) =
-                (Some(LaneReport { applied, ..report.clone() }), Some(Frame(time_frame).get_start_ns()));
-            let status = AircraftStatus { surfaces, frame_time_ns, ..create_healthy_status() };
-            let shown = table.observe_status(TimedStatus { index: 0, status, time_ns: 0 }).unwrap().status.clone();
-            assert_eq!(shown.surfaces.unwrap().applied.unwrap().frame, Frame(expected));
-        }
-    }
-
-    #[test]
-    fn new_leader_shows_a_process_as_silent_only_a_timeout_after_the_first_answer() {
-        for (last_unanswered_ms, end_ms) in [(0, 1000), (1200, 1800)] {
-            let mut table = StatusTable::new(1);
-            let create_timed = |silent_count, time_ms: i64| {
-                let mut status = create_healthy_status();
-                for process in status.processes.iter_mut().take(silent_count) {
-                    (process.health, process.age_ns) = (Health::Silent, None);
-                }
-                TimedStatus { index: 0, status, time_ns: time_ms * MILLISECOND_NS }
-            };
-            table.observe_status(create_timed(0, 0));
-            table.start_handover(0);
-            assert!(table.observe_own_status(create_timed(usize::MAX, last_unanswered_ms)).is_none());
-            assert!(table.observe_own_status(create_timed(1, end_ms - 1)).is_none(), "end_ms {end_ms}");
-            assert!(table.observe_own_status(create_timed(1, end_ms)).is_some(), "end_ms {end_ms}");
-        }
-    }
-
-    #[test]
-    fn missed_frame_count_is_inherited_only_within_its_epoch() {
-        let mut table = StatusTable::new(1);
-        let (mut report, summary): (LaneReport, _) = postcard::from_bytes(&[0; 1024]).unwrap();
-        report.summary = Some(summary);
-        for (epoch, count, expected) in [(1, 400, 400), (1, 390, 400), (2, 150, 150), (2, 140, 150)] {
-            (report.first_epoch, report.summary.as_mut().unwrap().epoch) = (Some(Epoch(epoch)), Epoch(epoch));
-            let status = AircraftStatus {
-                surfaces: Some(report.clone()),
-                missed_frame_count: Some(count),
-                ..create_healthy_status()
-            };
-            let shown = table.observe_own_status(TimedStatus { index: 0, status, time_ns: 0 }).unwrap();
-            assert_eq!(shown.status.missed_frame_count, Some(expected));
-        }
-    }
-
-    #[test]
-    fn new_leader_that_hears_nothing_shows_a_known_aircraft_as_unreachable_with_its_true_age() {
-        let (mut table, flying) =
-            (StatusTable::new(1), AircraftStatus { missed_frame_count: Some(7), ..create_healthy_status() });
-        let mut unheard = AircraftStatus { mode: AircraftMode::Connecting, ..create_healthy_status() };
-        unheard.processes.iter_mut().for_each(|process| (process.health, process.age_ns) = (Health::Silent, None));
-        let create_timed = |status: &AircraftStatus, time_ns| TimedStatus { index: 0, status: status.clone(), time_ns };
-        table.observe_status(create_timed(&flying, 0));
-        let end_ns = 1500 * MILLISECOND_NS;
-        table.start_handover(0);
-        assert!(table.observe_own_status(create_timed(&unheard, end_ns - 1)).is_none());
-        let shown = &table.observe_own_status(create_timed(&unheard, end_ns)).unwrap().status;
-        let expected = (AircraftMode::Unreachable, Some(7), Some(end_ns + 1));
-        assert_eq!((shown.mode, shown.missed_frame_count, shown.processes[0].age_ns), expected);
-        assert!(table.observe_status(create_timed(&flying, 1)).is_none());
-        let outdated = AircraftStatus { missed_frame_count: Some(3), ..flying };
-        let shown = &table.observe_own_status(create_timed(&outdated, end_ns)).unwrap().status;
-        assert_eq!(shown.missed_frame_count, Some(7));
     }
 }

@@ -2,17 +2,30 @@
 
 use std::time::Duration;
 
+use gerrow_api::ApiError;
+use gerrow_gateway_core::leader::RECOVERY_TIMEOUT_NS;
+use gerrow_gateway_core::operation::{Operation, RecoveryStatus, Reply};
+use gerrow_uplink::JournalId;
 use tokio::time::{Instant, sleep};
 
-use super::Gateway;
-use crate::api::ApiError;
-use crate::inbox::{Operation, RECOVERY_TIMEOUT, Recovery, Reply};
+use super::{Gateway, acquire_lock};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Gateway {
+    /// Returns the leader's journal ID, which this replica's journal may not have yet.
+    pub(crate) async fn get_journal_id(&self) -> Result<JournalId, ApiError> {
+        let term = self.0.group.wait_for_leader().await?.term;
+        if let Some((_, journal_id)) = acquire_lock(&self.0.journal_id).filter(|known| known.0 == term) {
+            return Ok(journal_id);
+        }
+        let journal_id = self.get_recovery(Some(self.0.base_aircraft.start)).await?.journal_id;
+        *acquire_lock(&self.0.journal_id) = Some((term, journal_id));
+        Ok(journal_id)
+    }
+
     /// Returns the leader's answer for `aircraft`, or for all. It holds for the reads that start afterwards.
-    pub(crate) async fn get_recovery(&self, aircraft: Option<u32>) -> Result<Recovery, ApiError> {
+    pub(crate) async fn get_recovery(&self, aircraft: Option<u32>) -> Result<RecoveryStatus, ApiError> {
         // A leader that resumes after a pause must first learn of a later epoch.
         if self.0.group.is_leader() && !self.0.group.has_lease() {
             self.0.group.wait_until_current().await?;
@@ -23,9 +36,9 @@ impl Gateway {
         }
     }
 
-    /// Returns the first answer without a `pending_aircraft`, or fails after [`RECOVERY_TIMEOUT`].
-    pub(super) async fn wait_for_recovery(&self, aircraft: Option<u32>) -> Result<Recovery, ApiError> {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    /// Returns the first answer without a `pending_aircraft`, or fails after [`RECOVERY_TIMEOUT_NS`].
+    pub(super) async fn wait_for_recovery(&self, aircraft: Option<u32>) -> Result<RecoveryStatus, ApiError> {
+        let deadline = Instant::now() + Duration::from_nanos(RECOVERY_TIMEOUT_NS as u64);
         loop {
             let recovery = self.get_recovery(aircraft).await?;
             match recovery.pending_aircraft {

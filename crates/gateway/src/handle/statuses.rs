@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gerrow_protocol::uplink::AircraftStatus;
+use gerrow_api::{Aircraft, AircraftDetail, Alert, AlertLevel, ApiError, Update};
+use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_uplink::{AircraftMode, AircraftStatus};
 use tokio::time::{Instant, sleep};
 
-use super::{AircraftSlot, Gateway, acquire_lock};
-use crate::api::{Aircraft, AircraftDetail, ApiError, Update};
-use crate::inbox::TimedStatus;
+use super::{AircraftSlot, Gateway, Roster, acquire_lock};
 use crate::{MILLISECOND_NS, status};
 
 /// A status that no leader has renewed for this long says nothing about the aircraft.
@@ -28,11 +28,22 @@ impl AircraftSlot {
         (age_ns <= MAX_STATUS_AGE_NS).then(|| status::advance_status(status, age_ns))
     }
 
-    pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus) -> Aircraft {
-        let unacknowledged_alert = acquire_lock(&self.unacknowledged_alert).clone();
-        let summary = status::summarize_aircraft(number, status, &self.envelope);
+    pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus, roster: &Roster) -> Aircraft {
+        let alert = acquire_lock(&self.alert).clone();
+        let mut summary = status::summarize_aircraft(number, status, &self.envelope);
+        // Until the aircraft has been heard, nothing shows that its last critical condition has ended.
+        if let (AircraftMode::Connecting, Some(Alert { end_time_unix_us: None, reasons, .. })) = (status.mode, &alert) {
+            summary.alert = AlertLevel::Critical;
+            summary.alert_reasons.extend(reasons.iter().map(|reason| format!("before the gateway started: {reason}")));
+        }
+        let unacknowledged_alert = alert.filter(|alert| alert.acknowledged_by.is_none());
         let frame = summary.frame.map(|frame| advance_shown_frame(&mut acquire_lock(&self.shown_frame), frame));
-        Aircraft { unacknowledged_alert, frame, ..summary }
+        Aircraft {
+            tail_number: roster.tail_numbers.get_tail_number(number).cloned(),
+            unacknowledged_alert,
+            frame,
+            ..summary
+        }
     }
 }
 
@@ -53,15 +64,20 @@ fn describe_missing_status() -> ApiError {
 impl Gateway {
     /// Fails unless this replica knows the status of every aircraft.
     pub fn list_aircraft(&self) -> Result<Vec<Aircraft>, ApiError> {
-        let slots = self.get_aircraft_range().zip(&self.0.aircraft);
-        let fleet = slots.map(|(number, slot)| Some(slot.summarize_aircraft(number, &slot.read_status()?)));
+        let (roster, slots) = (self.get_roster(), self.get_slots());
+        let slots = slots.iter().filter(|(number, _)| !roster.retired_aircraft.contains(number));
+        let fleet = slots.map(|(&number, slot)| Some(slot.summarize_aircraft(number, &slot.read_status()?, &roster)));
         fleet.collect::<Option<_>>().ok_or_else(describe_missing_status)
     }
 
     pub fn get_aircraft_detail(&self, aircraft: u32) -> Result<AircraftDetail, ApiError> {
         let slot = self.get_slot(aircraft)?;
         let status = slot.read_status().ok_or_else(describe_missing_status)?;
-        Ok(status::describe_aircraft(slot.summarize_aircraft(aircraft, &status), &status, &self.0.law))
+        Ok(status::describe_aircraft(
+            slot.summarize_aircraft(aircraft, &status, &self.get_roster()),
+            &status,
+            &self.0.law,
+        ))
     }
 
     /// Repeats `read_statuses` while a leader can be expected to renew them.
@@ -69,9 +85,17 @@ impl Gateway {
         &self,
         read_statuses: impl Fn(&Self) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
+        self.retry_status_read(|| std::future::ready(read_statuses(self))).await
+    }
+
+    /// As [`Self::wait_for_statuses`], for an asynchronous read.
+    pub(crate) async fn retry_status_read<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        read_statuses: impl Fn() -> F,
+    ) -> Result<T, ApiError> {
         let deadline = Instant::now() + RENEWAL_TIMEOUT;
         loop {
-            match read_statuses(self) {
+            match read_statuses().await {
                 Err(ApiError::Unavailable(_)) if Instant::now() < deadline => self.0.group.wait_for_leader().await?,
                 result => return result,
             };
@@ -80,8 +104,8 @@ impl Gateway {
     }
 
     /// Returns whether subscribers were told of a change.
-    pub(crate) fn publish_status(&self, TimedStatus { index, status, time_ns }: TimedStatus) -> bool {
-        let slot = &self.0.aircraft[index];
+    pub(crate) fn publish_status(&self, TimedStatus { aircraft, status, time_ns, .. }: TimedStatus) -> bool {
+        let Ok(slot) = self.get_slot(aircraft) else { return false };
         let has_changed = {
             let mut published = acquire_lock(&slot.status);
             let has_changed = published.as_ref().is_none_or(|(previous, _)| status::has_changed(previous, &status));
@@ -89,14 +113,15 @@ impl Gateway {
             has_changed
         };
         if has_changed {
-            self.notify_subscribers(self.0.first_aircraft + index as u32, slot);
+            self.notify_subscribers(aircraft, &slot);
         }
         has_changed
     }
 
     pub(super) fn notify_subscribers(&self, aircraft: u32, slot: &AircraftSlot) {
         let update = match slot.read_status() {
-            Some(status) => Update::Aircraft(Arc::new(slot.summarize_aircraft(aircraft, &status))),
+            _ if self.is_retired(aircraft) => return,
+            Some(status) => Update::Aircraft(Arc::new(slot.summarize_aircraft(aircraft, &status, &self.get_roster()))),
             // Each subscriber reads the status when it is known again.
             None => Update::Reload,
         };

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
+use gerrow_api::ApiError;
+use gerrow_gateway_core::operation::{Operation, Reply};
+use gerrow_journal::{StoredValue, ValueEdit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use super::Gateway;
-use crate::api::ApiError;
-use crate::inbox::{Operation, Reply};
-use crate::journal::{StoredValue, ValueEdit};
 
 fn decode_value<T: DeserializeOwned>(key: &str, json: &str) -> Result<T, ApiError> {
     serde_json::from_str(json)

@@ -1,10 +1,15 @@
 //! The replies to a submission that may have been stored, with a mock in place of the driver.
 
+use gerrow_api::CommandRequest;
+use gerrow_gateway_core::operation::{Operation, Reply, SlotPolicy, SubmitRequest};
+use gerrow_journal::inbox::{Withdrawal, create_inbox};
+use gerrow_journal::read_unix_time_ms;
+use gerrow_journal::replication::{Membership, start_replica};
+use gerrow_journal::test_support::{create_journal, fill_journal};
+use gerrow_record::CommandState;
+
 use super::*;
-use crate::inbox::create_inbox;
-use crate::journal::tests::{create_journal, fill_journal};
-use crate::operators::describe_missing_token;
-use crate::replication::{Membership, start_replica};
+use crate::operators::Operator;
 
 /// `None` makes the driver drop the request.
 type MockReply = Option<Result<Reply, ApiError>>;
@@ -24,26 +29,41 @@ fn submit_with_replies(create_replies: fn(Command) -> Vec<MockReply>) -> ApiErro
         }
     });
     let (group, _threads) = start_replica(Membership::default(), writer, driver).unwrap();
-    let (law, status) =
-        (gerrow_law::create_reference_law().get_description().clone(), crate::http::tests::create_healthy_status());
-    let gateway = Gateway::new(0, std::iter::once(status), law, directory.path().into(), group);
+    let (law, status) = (
+        gerrow_law::create_reference_law().get_description().clone(),
+        gerrow_gateway_core::test_support::create_healthy_status(),
+    );
+    let gateway =
+        Gateway::new(0..1, std::iter::once((0, status)), Default::default(), law, directory.path().into(), group);
     gateway.0.lookup_permits.forget_permits(usize::MAX);
-    let action = spec.action;
-    let operation = Operation::Submit {
-        aircraft: 0,
-        submission: Submission::new(spec, 500, 0),
-        operator: "day".into(),
-        needs_token_check: true,
+    let request = CommandRequest {
+        id: spec.id.to_string(),
+        action: spec.action.to_string(),
+        value: spec.format_value(),
+        ..Default::default()
     };
+    let operation = Operation::Submit(SubmitRequest::parse(0, &request).unwrap());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         gateway.0.group.view.clone().wait_for(|view| view.leader.is_some()).await.unwrap();
         assert_eq!(gateway.get_value::<u8>("operators/tokens").await, Ok(None));
-        gateway.write_command(0, action, operation, SlotPolicy::Reject).await.unwrap_err()
+        gateway.write_command(operation, &Default::default()).await.unwrap_err()
     })
 }
 
 fn is_unknown_result(error: &ApiError) -> bool {
     matches!(error, ApiError::Unavailable(message) if message.contains("the result is unknown"))
+}
+
+async fn submit_command(
+    gateway: &Gateway,
+    request: &CommandRequest,
+    operator: &Operator,
+    slot_policy: SlotPolicy,
+) -> Result<Command, ApiError> {
+    let request = SubmitRequest { slot_policy, ..SubmitRequest::parse(0, request)? };
+    let watched =
+        gateway.submit_request(request, operator, tokio::time::Instant::now(), &Withdrawal::default()).await?;
+    Ok(gateway.follow_command(watched, Duration::ZERO).await)
 }
 
 #[test]
@@ -61,20 +81,13 @@ fn submission_gets_429_only_if_no_earlier_call_can_still_store_it() {
 }
 
 #[test]
-fn submission_gets_401_only_if_no_earlier_call_may_have_stored_it() {
-    let error = submit_with_replies(|_| vec![None, Some(Err(describe_missing_token()))]);
-    assert!(is_unknown_result(&error), "{error:?}");
-    assert_eq!(submit_with_replies(|_| vec![Some(Err(describe_missing_token()))]), describe_missing_token());
-}
-
-#[test]
 fn submission_is_not_dated_before_the_replica_has_the_common_clock() {
     let ((directory, writer, _reader), (driver, _inbox)) = (create_journal(), create_inbox().unwrap());
     let (mut group, _threads) = start_replica(Membership::default(), writer, driver).unwrap();
     let view = tokio::sync::watch::Sender::new(group.view.borrow().create_before_clock_readings());
     group.view = view.subscribe();
     let law = gerrow_law::create_reference_law().get_description().clone();
-    let gateway = Gateway::new(0, std::iter::empty(), law, directory.path().into(), group);
+    let gateway = Gateway::new(0..1, std::iter::empty(), Default::default(), law, directory.path().into(), group);
     // To a clock that is a minute behind, a timely request is ahead.
     let body =
         serde_json::json!({"id": "cut", "action": "cut-fuel-valve", "issued_at_ms": read_unix_time_ms() + 60_000});
@@ -82,7 +95,7 @@ fn submission_is_not_dated_before_the_replica_has_the_common_clock() {
         serde_json::from_value(body).unwrap(),
         Operator { name: "day".into(), rights: crate::operators::Rights::Hazardous },
     );
-    let submission = gateway.submit_command(0, &request, &operator, SlotPolicy::Reject);
+    let submission = submit_command(&gateway, &request, &operator, SlotPolicy::Reject);
     let result = tokio::runtime::Runtime::new().unwrap().block_on(submission);
     assert!(matches!(result, Err(ApiError::Unavailable(_))), "{result:?}");
 }

@@ -9,25 +9,24 @@ use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, Method};
 use axum::middleware::Next;
 use axum::response::Response;
+use gerrow_api::ApiError;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::Gateway;
-use crate::api::ApiError;
-use crate::operators::{Authenticator, Operator};
+use crate::operators::{Authenticator, Operator, TokenHash};
 
-const PROXY_ADVICE: &str = "Behind a proxy, the gateway needs operator tokens; see `gerrow token add`";
+const PROXY_ADVICE: &str =
+    "Behind a proxy, the gateway must require tokens; see `--require-tokens` and `gerrow token add`";
 /// These report that a replica has no majority, so it serves them to the tokens that it last knew.
 const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/gateway"];
-const DIAGNOSTIC_MERGE_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// Marks an anonymous submission at the leader. Its driver orders it with the first token, so it waits for no merge.
-#[derive(Clone)]
-pub struct DeferredTokenCheck;
+const DIAGNOSTIC_REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Lets the console of one replica use the others.
 pub fn create_cors_layer(gateway: Gateway) -> CorsLayer {
@@ -71,36 +70,55 @@ pub async fn check_origin(
     Ok(next.run(request).await)
 }
 
-/// Attaches the request's [`Operator`]. Every operator has the right to view.
-pub async fn identify_operator(
-    State((gateway, authenticator)): State<(Gateway, Arc<Authenticator>)>,
-    mut request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let is_read = [Method::GET, Method::HEAD].contains(request.method());
-    let is_submission = request.method() == Method::POST && request.uri().path().ends_with("/commands");
-    let has_credentials = request.headers().contains_key(AUTHORIZATION);
-    let merge = authenticator.wait_until_current(&gateway, Instant::now());
-    match authenticate_headers(&authenticator, request.headers()) {
-        Err(error) if !has_credentials => return Err(error),
-        Ok(_) if is_read && !authenticator.requires_token() => {}
-        Ok(_) if is_read && DIAGNOSTIC_PATHS.contains(&request.uri().path()) => {
-            let _ = timeout(DIAGNOSTIC_MERGE_TIMEOUT, merge).await;
-        }
-        Ok(_) if is_submission && !has_credentials && gateway.is_leader() => {
-            request.extensions_mut().insert(DeferredTokenCheck);
-        }
-        _ => merge.await?,
-    }
-    let operator = authenticate_headers(&authenticator, request.headers())?;
-    request.extensions_mut().insert(operator);
-    Ok(next.run(request).await)
+/// What identifies a client. No token leaves the replica that has received it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credential {
+    pub token_hash: Option<TokenHash>,
+    /// The client, as the gateway that has forwarded its request knows it.
+    pub forwarded_operator: Option<Operator>,
 }
 
-pub fn authenticate_headers(authenticator: &Authenticator, headers: &HeaderMap) -> Result<Operator, ApiError> {
-    let credentials = get_header(headers, AUTHORIZATION).and_then(|value| value.split_once(' '));
-    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
-    authenticator.authenticate_token(token)
+impl Credential {
+    pub fn from_parts(parts: &Parts) -> Self {
+        parts.extensions.get().cloned().unwrap_or_else(|| {
+            let credentials = get_header(&parts.headers, AUTHORIZATION).and_then(|value| value.split_once(' '));
+            let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+            Self { token_hash: token.map(|(_, token)| TokenHash::hash_token(token.trim())), forwarded_operator: None }
+        })
+    }
+
+    /// A gateway that requires no token must not raise the rights that another has found.
+    pub fn authenticate_client(&self, authenticator: &Authenticator) -> Result<Operator, ApiError> {
+        let forwarded_operator = self.forwarded_operator.clone().filter(|_| !authenticator.requires_token());
+        forwarded_operator.map_or_else(|| authenticator.authenticate_token(self.token_hash), Ok)
+    }
+}
+
+/// Attaches the request's [`Operator`] and [`Credential`]. Every operator has the right to view.
+pub async fn identify_operator(
+    State(authenticator): State<Arc<Authenticator>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (mut parts, body) = request.into_parts();
+    let (operator, credential) = (identify_client(&authenticator, &parts).await?, Credential::from_parts(&parts));
+    parts.extensions.insert(operator);
+    parts.extensions.insert(credential);
+    Ok(next.run(Request::from_parts(parts, body)).await)
+}
+
+pub async fn identify_client(authenticator: &Authenticator, parts: &Parts) -> Result<Operator, ApiError> {
+    let (is_read, credential) = ([Method::GET, Method::HEAD].contains(&parts.method), Credential::from_parts(parts));
+    // Without a token, the answer does not depend on the operators.
+    if credential.token_hash.is_some() {
+        let refresh = authenticator.wait_until_current(Instant::now());
+        if is_read && DIAGNOSTIC_PATHS.contains(&parts.uri.path()) {
+            let _ = timeout(DIAGNOSTIC_REFRESH_TIMEOUT, refresh).await;
+        } else {
+            refresh.await?;
+        }
+    }
+    credential.authenticate_client(authenticator)
 }
 
 /// Returns a value that is not ASCII as empty, so that it fails the checks and does not count as absent.

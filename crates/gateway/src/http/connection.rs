@@ -2,13 +2,14 @@
 //!
 //! The first waits for its reply. The second's request must end, since it may be held, and would then be stored after the
 //! command that replaces it. Both send only a FIN, but a closed socket answers data with a reset. Every reply starts with
-//! the same byte, so that is sent early.
+//! the same byte, so that is sent early. A TCP relay hides the reset, so after a FIN no request is held either way.
 
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use gerrow_journal::inbox::Withdrawal;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Interval;
@@ -30,20 +31,24 @@ enum Phase {
 pub struct Connection {
     stream: TcpStream,
     phase: Phase,
+    withdrawal: Withdrawal,
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream) -> Self {
-        Self { stream, phase: Phase::Idle }
+    pub fn new(stream: TcpStream, withdrawal: Withdrawal) -> Self {
+        Self { stream, phase: Phase::Idle, withdrawal }
     }
 }
 
 impl AsyncRead for Connection {
     /// Withholds the end of the input, on which the server drops the request, until the reply is written or a reset comes.
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (Self { stream, phase }, old_length) = (self.get_mut(), buffer.filled().len());
+        let (Self { stream, phase, withdrawal }, old_length) = (self.get_mut(), buffer.filled().len());
         ready!(Pin::new(&mut *stream).poll_read(context, buffer))?;
         let is_end = buffer.filled().len() == old_length;
+        if is_end {
+            withdrawal.set_flag();
+        }
         loop {
             match phase {
                 Phase::Idle if !is_end => *phase = Phase::AwaitingReply,

@@ -8,22 +8,28 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Extension, State};
+use axum::body::to_bytes;
+use axum::extract::{Extension, Request, State};
 use axum::http::HeaderMap;
-use axum::response::IntoResponse;
+use axum::http::header::{ACCEPT, RETRY_AFTER};
+use axum::middleware::Next;
 use axum::response::sse::{Event, Sse};
+use axum::response::{IntoResponse, Response};
+use gerrow_api::{ApiError, Command, Update};
 use gerrow_record::CommandState;
 use serde::Serialize;
+use serde_json::json;
 use tokio::sync::broadcast::Receiver;
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
 
-use super::access::authenticate_headers;
+use super::access::Credential;
+use super::find_preference;
 use crate::Gateway;
-use crate::api::{ApiError, Command, Update};
+use crate::handle::StreamId;
 use crate::operators::Authenticator;
 
 /// How often the stream sends a comment.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the stream checks its token again, and how old the replicas' tokens may be at that check.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(750);
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,26 +48,23 @@ struct StreamEvent {
 ///
 /// Server-sent events. `command` holds a `Command` after each change. `restored` holds the `Command` with which the
 /// gateway restored a reverted setpoint. `aircraft` holds an `Aircraft`: each one at the start, then after each change.
-/// `event` holds a stored `AircraftEvent`. `ready` ends the catch-up.
+/// `event` holds a stored `AircraftEvent`. `ready` ends the catch-up, and holds `id_prefix` and `incomplete_aircraft`.
+/// With `Accept: text/event-stream`, a 429 or a 503 becomes a stream whose only event is `unavailable`.
+/// With `Prefer: changes`, the stream lacks the initial `aircraft` events, and is compressed if the client accepts gzip.
 #[utoipa::path(get, path = "/v1/events",
-    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this event; 0, or an ID that is not from this journal, replays every command and event")),
+    params(("Last-Event-ID" = Option<String>, Header, description = "Resume after this event; 0, or an ID that is not from this journal, replays every command and event")),
     responses((status = 200, description = "The stream", content_type = "text/event-stream", body = StreamEvent)))]
 pub async fn stream_events(
     State(gateway): State<Gateway>,
     Extension(authenticator): Extension<Arc<Authenticator>>,
+    Extension(credential): Extension<Credential>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let event_id_header = headers.get("last-event-id").filter(|value| !value.is_empty());
-    let is_resuming = event_id_header.is_some();
-    let last_event_id = match event_id_header {
-        None => gateway.get_last_event_id().await?,
-        Some(value) => {
-            let event_id = value.to_str().ok().and_then(|text| text.parse().ok());
-            let event_id = event_id
-                .ok_or_else(|| ApiError::Invalid(format!("Last-Event-ID is {value:?}; expected an event's ID")))?;
-            gateway.verify_replay(event_id).await?;
-            event_id
-        }
+    let header = headers.get("last-event-id").filter(|value| !value.is_empty());
+    let resumed_id = header.map(|value| String::from_utf8_lossy(value.as_bytes()).parse()).transpose()?;
+    let (position, phase) = match resumed_id {
+        Some(id) => (gateway.get_group().wait_until_current().await.map(|()| id)?, Phase::Resuming),
+        None => (gateway.get_last_stream_id().await?, Phase::CatchingUp),
     };
     let mut keep_alive = tokio::time::interval(KEEP_ALIVE_INTERVAL);
     keep_alive.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -69,14 +72,13 @@ pub async fn stream_events(
     let subscription = Subscription {
         gateway,
         authenticator,
-        headers,
+        credential,
+        prefers_changes: find_preference(&headers, "changes").is_some(),
         next_check_time: Instant::now(),
         updates,
         keep_alive,
-        last_event_id,
-        is_behind: true,
-        is_resuming,
-        recovery_poll_time: None,
+        position,
+        phase,
         queue: VecDeque::new(),
     };
     let stream = Sse::new(futures_util::stream::unfold(subscription, |mut subscription| async {
@@ -87,19 +89,41 @@ pub async fn stream_events(
     Ok(([("x-accel-buffering", "no")], stream))
 }
 
+/// A standard `EventSource` reconnects after the end of a stream, and never after a status other than 200.
+pub async fn convert_outage(request: Request, next: Next) -> Response {
+    let is_event_source = super::forwarding::remove_scope(request.uri().path()) == "/v1/events"
+        && request.headers().get(ACCEPT).is_some_and(|value| value == "text/event-stream");
+    let response = next.run(request).await;
+    if !is_event_source || !response.headers().contains_key(RETRY_AFTER) {
+        return response;
+    }
+    let body = to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+    let event =
+        Event::default().event("unavailable").retry(RECOVERY_POLL_INTERVAL).data(String::from_utf8_lossy(&body));
+    Sse::new(futures_util::stream::iter([Ok::<_, ApiError>(event)])).into_response()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The replay has yet to check that the journal has caught up from the aircraft.
+    Resuming,
+    /// It has not, and is checked again at this time. Meanwhile the stream has only `aircraft` events.
+    AwaitingRecovery(Instant),
+    /// The stream reads the journal.
+    CatchingUp,
+    Live,
+}
+
 struct Subscription {
     gateway: Gateway,
     authenticator: Arc<Authenticator>,
-    headers: HeaderMap,
+    credential: Credential,
+    prefers_changes: bool,
     next_check_time: Instant,
     updates: Receiver<Update>,
     keep_alive: Interval,
-    last_event_id: u64,
-    is_behind: bool,
-    /// Whether the replay that `Last-Event-ID` requests has not ended.
-    is_resuming: bool,
-    /// Set while that replay waits for the journal to catch up. The stream then has only `aircraft` events.
-    recovery_poll_time: Option<Instant>,
+    position: StreamId,
+    phase: Phase,
     queue: VecDeque<Event>,
 }
 
@@ -110,16 +134,17 @@ impl Subscription {
             if let Some(event) = self.queue.pop_front() {
                 return Ok(event);
             }
-            if self.is_behind {
-                self.read_changes().await?;
-                continue;
-            }
+            let wake_time = match self.phase {
+                Phase::Live => self.next_check_time,
+                Phase::AwaitingRecovery(time) if Instant::now() < time => time.min(self.next_check_time),
+                _ => {
+                    self.read_changes().await?;
+                    continue;
+                }
+            };
             tokio::select! {
                 _ = self.keep_alive.tick() => return Ok(Event::default().comment("")),
-                () = sleep_until(self.next_check_time) => {}
-                () = sleep_until(self.recovery_poll_time.unwrap_or(self.next_check_time)) => {
-                    self.is_behind = self.recovery_poll_time.is_some();
-                }
+                () = sleep_until(wake_time) => {}
                 // Another replica may have the changes that this one no longer gets.
                 error = self.gateway.get_group().wait_for_outage() => return Err(error),
                 update = self.updates.recv() => self.queue_update(&update.unwrap_or(Update::Reload)),
@@ -132,9 +157,9 @@ impl Subscription {
         if now >= self.next_check_time {
             if self.authenticator.requires_token() {
                 let oldest_time = now.checked_sub(TOKEN_CHECK_INTERVAL).unwrap_or(now);
-                self.authenticator.wait_until_current(&self.gateway, oldest_time).await?;
+                self.authenticator.wait_until_current(oldest_time).await?;
             }
-            authenticate_headers(&self.authenticator, &self.headers)?;
+            self.credential.authenticate_client(&self.authenticator)?;
             self.next_check_time = now + TOKEN_CHECK_INTERVAL;
         }
         Ok(())
@@ -142,22 +167,21 @@ impl Subscription {
 
     async fn read_changes(&mut self) -> Result<(), ApiError> {
         let recovery = self.gateway.get_recovery(None).await?;
-        if self.is_resuming && recovery.pending_aircraft.is_some() {
-            self.is_behind = false;
-            if self.recovery_poll_time.replace(Instant::now() + RECOVERY_POLL_INTERVAL).is_none() {
+        if self.phase != Phase::CatchingUp && recovery.pending_aircraft.is_some() {
+            let phase = Phase::AwaitingRecovery(Instant::now() + RECOVERY_POLL_INTERVAL);
+            if std::mem::replace(&mut self.phase, phase) == Phase::Resuming {
                 self.updates = self.gateway.subscribe_updates();
                 self.queue_fleet().await?;
             }
             return Ok(());
         }
-        self.recovery_poll_time = None;
+        if let Phase::AwaitingRecovery(_) = self.phase {
+            self.phase = Phase::Resuming;
+        }
         // Subscribing first leaves no gap between the journal and the live updates; the IDs remove the overlap.
         self.updates = self.gateway.subscribe_updates();
-        // Such an ID says nothing about any row.
-        if self.gateway.is_foreign_event_id(self.last_event_id).await? {
-            self.last_event_id = 0;
-        }
-        let updates = self.gateway.list_updates(self.last_event_id).await?;
+        let updates;
+        (self.position, updates) = self.gateway.list_updates(self.position).await?;
         for update in &updates {
             let Update::Command(command) = update else {
                 self.queue_update(update);
@@ -166,46 +190,52 @@ impl Subscription {
             let masked = Command::clone(command).mask_state(&recovery.unconfirmed_ids);
             // A client would stop waiting at `unknown`, and the row soon changes again.
             if recovery.pending_aircraft.is_some() && masked.state != command.state {
-                self.last_event_id = command.event_id;
+                self.position.event_id = command.event_id;
             } else {
                 self.queue_command(&masked);
             }
         }
         if updates.len() < crate::handle::MAX_PAGE_ROWS as usize {
-            (self.is_behind, self.is_resuming) = (false, false);
+            self.phase = Phase::Live;
             self.queue_fleet().await?;
-            self.queue.push_back(Event::default().event("ready").data("{}").id(self.last_event_id.to_string()));
+            let id_prefix = recovery.journal_id.format_id_prefix();
+            let data = json!({"id_prefix": id_prefix, "incomplete_aircraft": recovery.incomplete_aircraft});
+            self.queue.push_back(create_event("ready", &data).id(self.position.to_string()));
         }
         Ok(())
     }
 
     async fn queue_fleet(&mut self) -> Result<(), ApiError> {
+        if self.prefers_changes {
+            return Ok(());
+        }
         let fleet = self.gateway.wait_for_statuses(Gateway::list_aircraft).await?;
         self.queue.extend(fleet.iter().map(|aircraft| create_event("aircraft", aircraft)));
         Ok(())
     }
 
     fn queue_update(&mut self, update: &Update) {
+        let is_waiting = matches!(self.phase, Phase::AwaitingRecovery(_));
         match update {
-            Update::Command(_) | Update::Event(_) if self.recovery_poll_time.is_some() => {}
+            Update::Command(_) | Update::Event(_) if is_waiting => {}
             Update::Command(command) => self.queue_command(command),
-            Update::Event(event) if event.event_id > self.last_event_id => {
-                self.last_event_id = event.event_id;
-                self.queue.push_back(create_event("event", &**event).id(event.event_id.to_string()));
+            Update::Event(event) if event.event_id > self.position.event_id => {
+                self.position.event_id = event.event_id;
+                self.queue.push_back(create_event("event", &**event).id(self.position.to_string()));
             }
             Update::Event(_) => {}
             Update::Aircraft(aircraft) => self.queue.push_back(create_event("aircraft", &**aircraft)),
-            Update::Reload => (self.is_behind, self.recovery_poll_time) = (true, None),
+            Update::Reload => self.phase = if is_waiting { Phase::Resuming } else { Phase::CatchingUp },
         }
     }
 
     fn queue_command(&mut self, command: &Command) {
-        if command.event_id > self.last_event_id {
-            self.last_event_id = command.event_id;
+        if command.event_id > self.position.event_id {
+            self.position.event_id = command.event_id;
             if command.restores.is_some() && command.state == CommandState::Executed {
                 self.queue.push_back(create_event("restored", command));
             }
-            self.queue.push_back(create_event("command", command).id(command.event_id.to_string()));
+            self.queue.push_back(create_event("command", command).id(self.position.to_string()));
         }
     }
 }

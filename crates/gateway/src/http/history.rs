@@ -2,17 +2,21 @@
 
 use axum::Json;
 use axum::extract::{Extension, State};
+use gerrow_api::{Aircraft, ErrorBody, EventPage, EventQuery, Telemetry, TelemetryQuery};
 
+use super::aircraft_names::{AircraftPath, AircraftQuery};
 use super::routes::{PathResult, QueryResult, Reply};
 use crate::Gateway;
-use crate::api::{Aircraft, ErrorBody, EventPage, EventQuery, Telemetry, TelemetryQuery};
 use crate::operators::Operator;
 
 /// Search the stored events
 #[utoipa::path(get, path = "/v1/history/events", params(EventQuery),
     responses((status = 200, description = "One page", body = EventPage)))]
-pub async fn search_events(State(gateway): State<Gateway>, query: QueryResult<EventQuery>) -> Reply<EventPage> {
-    gateway.search_events(query?.0).await.map(Json)
+pub async fn search_events(
+    State(gateway): State<Gateway>,
+    AircraftQuery(query): AircraftQuery<EventQuery>,
+) -> Reply<EventPage> {
+    gateway.search_events(query).await.map(Json)
 }
 
 /// Get an aircraft's stored telemetry
@@ -20,10 +24,17 @@ pub async fn search_events(State(gateway): State<Gateway>, query: QueryResult<Ev
     responses((status = 200, description = "One point for each second with data", body = Telemetry)))]
 pub async fn get_telemetry(
     State(gateway): State<Gateway>,
-    aircraft: PathResult<u32>,
+    AircraftPath(name): AircraftPath,
     query: QueryResult<TelemetryQuery>,
 ) -> Reply<Telemetry> {
-    gateway.read_telemetry(aircraft?.0, query?.0).await.map(Json)
+    gateway.read_telemetry(gateway.resolve_aircraft(&name).await?, query?.0).await.map(Json)
+}
+
+/// List the latest position of each aircraft
+#[utoipa::path(get, path = "/v1/positions",
+    responses((status = 200, description = "In the order of their numbers", body = gerrow_api::FleetPositions)))]
+pub async fn list_positions(State(gateway): State<Gateway>) -> Json<gerrow_api::FleetPositions> {
+    Json(gateway.update_positions())
 }
 
 /// Acknowledge an alert for all operators
@@ -36,9 +47,10 @@ pub async fn get_telemetry(
 pub async fn acknowledge_alert(
     State(gateway): State<Gateway>,
     Extension(operator): Extension<Operator>,
-    path: PathResult<(u32, u64)>,
+    AircraftPath(name): AircraftPath,
+    path: PathResult<(String, u64)>,
 ) -> Reply<Aircraft> {
-    let (aircraft, time_unix_us) = path?.0;
+    let (aircraft, (_, time_unix_us)) = (gateway.resolve_aircraft(&name).await?, path?.0);
     gateway.acknowledge_alert(aircraft, time_unix_us, operator).await?;
     let mut summary = gateway.wait_for_statuses(|gateway| gateway.get_aircraft_detail(aircraft)).await?.summary;
     // A follower's journal has the acknowledgement slightly before its statuses do.

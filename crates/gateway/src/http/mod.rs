@@ -1,11 +1,20 @@
 //! The HTTP server: connections and their limits.
 
 mod access;
+mod aircraft_names;
+mod batch;
+mod changes;
+mod compression;
 mod connection;
 mod description;
 mod events;
+mod fleet;
+mod forwarding;
 mod history;
+mod operators;
+mod refusal;
 mod routes;
+mod tables;
 #[cfg(test)]
 pub mod tests;
 
@@ -17,13 +26,15 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use axum::Router;
+use axum::http::HeaderMap;
+use gerrow_journal::inbox::Withdrawal;
 use gerrow_runtime::print_warning;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
-use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -37,7 +48,6 @@ const MAX_PEER_CONNECTIONS: usize = 512;
 /// For the journal's readers, the peers' connections and those that are being refused.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const MAX_REFUSAL_COUNT: usize = 32;
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// For a request's headers. It also ends an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,7 +70,6 @@ pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Arc<Au
         _ => anyhow!("cannot listen on {address}: {error}"),
     })?;
     let bound_address = listener.local_addr()?;
-    authenticator.start_tasks(&gateway);
     tokio::spawn(accept_connections(
         listener,
         routes::create_router(gateway, authenticator),
@@ -107,7 +116,7 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
                 // Its descriptor is free only once the task has ended.
                 let _ = oldest.await;
             }
-            refusals.push_back(tokio::spawn(refuse_connection(stream)));
+            refusals.push_back(tokio::spawn(refusal::refuse_connection(stream)));
             continue;
         };
         let (router, guards) = (router.clone(), (permit, counter.clone()));
@@ -118,23 +127,36 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
     }
 }
 
-/// Reads on, since a close would reset a client that is still sending its request, before it reads the reply.
-async fn refuse_connection(mut stream: TcpStream) {
-    let body = r#"{"error":"the gateway has too many connections"}"#;
-    let headers = format!("content-type: application/json\r\ncontent-length: {}\r\nconnection: close", body.len());
-    let response = format!("HTTP/1.1 503 Service Unavailable\r\n{headers}\r\n\r\n{body}");
-    let _ = SockRef::from(&stream).send(response.as_bytes());
-    let _ = stream.shutdown().await;
-    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
-}
-
 async fn serve_connection(stream: TcpStream, router: Router) {
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT));
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    let (withdrawal, router) = (Withdrawal::default(), TowerToHyperService::new(router));
+    let connection = TokioIo::new(connection::Connection::new(stream, withdrawal.clone()));
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(withdrawal.clone());
+        router.call(request)
+    });
     // An error is the peer's, and concerns only this connection.
-    let _ = builder
-        .serve_connection(TokioIo::new(connection::Connection::new(stream)), TowerToHyperService::new(router))
-        .await;
+    let _ = builder.serve_connection(connection, service).await;
+}
+
+/// Returns the value of the preference `name` in the header `Prefer`, which is empty if it has none.
+fn find_preference<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    let mut preferences = headers.get("prefer")?.to_str().ok()?.split(',').map(str::trim);
+    preferences.find_map(|preference| {
+        let (found_name, value) = preference.split_once('=').unwrap_or((preference, ""));
+        (found_name == name).then_some(value)
+    })
+}
+
+/// Keeps work that grows with the fleet off the threads that take commands.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and drops this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
 }

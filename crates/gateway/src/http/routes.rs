@@ -3,30 +3,38 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Bytes, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Extension, Path, Query, Request, State};
-use axum::http::header::{
-    CACHE_CONTROL, CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
-};
+use axum::http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{any, get, post};
 use axum::{Json, Router};
+use gerrow_api::{
+    ActionInfo, AircraftDetail, ApiError, BODY_TIMEOUT_MESSAGE, Command, CommandRequest, ErrorBody, GatewayInfo,
+    HistoryPage, HistoryQuery, OtherGateway, parse_actuator,
+};
+use gerrow_gateway_core::operation::SubmitRequest;
+use gerrow_gateway_core::setpoints::compute_range;
+use gerrow_journal::inbox::Withdrawal;
+use gerrow_journal::read_unix_time_ms;
+use gerrow_law::definition::{ActionDefinition, get_definition};
 use gerrow_record::{CommandAction, CommandId};
+use gerrow_uplink::JournalId;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 use utoipa::{IntoParams, OpenApi};
 
-use super::{access, description, events, history};
-use crate::api::{
-    ActionInfo, AircraftDetail, ApiError, BODY_TIMEOUT_MESSAGE, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo,
-    HistoryPage, HistoryQuery, parse_actuator, read_unix_time_ms,
+use super::aircraft_names::{AircraftPath, AircraftQuery, resolve_argument};
+use super::forwarding::{self, Forwarder};
+use super::{
+    access, batch, changes, compression, description, events, find_preference, fleet, history, operators, run_blocking,
+    tables,
 };
-use crate::journal::StageCounts;
-use crate::mavlink::is_attempt_id;
 use crate::operators::{Authenticator, Operator};
-use crate::setpoints::compute_range;
 use crate::{Gateway, SlotPolicy, console};
 
 /// Above the command line's 0.5 s, so that it asks another replica instead.
@@ -43,39 +51,60 @@ pub type QueryResult<T> = Result<Query<T>, QueryRejection>;
 #[openapi(
     info(title = "Gerrow ground gateway"),
     paths(
-        submit_command, get_command, cancel_command, get_command_by_query, cancel_command_by_query,
-        waive_gap, search_history, list_aircraft, get_aircraft, get_operator,
+        submit_command, batch::submit_batch,
+        get_command, cancel_command, get_command_by_query, cancel_command_by_query,
+        waive_gap, search_history, fleet::list_aircraft, get_aircraft, get_operator,
+        description::get_dictionary, tables::get_table,
+        changes::describe_fleet, changes::plan_change, changes::submit_change, changes::get_change, changes::cancel_change,
         get_gateway, get_metrics, events::stream_events, history::search_events, history::get_telemetry,
-        history::acknowledge_alert
+        history::list_positions,
+        history::acknowledge_alert, operators::list_operators, operators::add_operator, operators::revoke_operator
     ),
     security((), ("token" = []))
 )]
 struct ApiDescription;
 
 pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Router {
-    Router::new()
-        .route("/v1/aircraft", get(list_aircraft))
+    let local_routes = Router::new()
+        .route("/v1/aircraft", get(fleet::list_aircraft).layer(Extension(Arc::<fleet::FleetCache>::default())))
         .route("/v1/aircraft/{aircraft}", get(get_aircraft))
         .route("/v1/aircraft/{aircraft}/commands", post(submit_command))
         .route("/v1/aircraft/{aircraft}/gaps/{actuator}/waiver", post(waive_gap))
+        .route("/v1/aircraft/{aircraft}/tables/{name}", get(tables::get_table))
+        .route("/v1/positions", get(history::list_positions))
         .route("/v1/aircraft/{aircraft}/telemetry", get(history::get_telemetry))
         .route("/v1/aircraft/{aircraft}/alerts/{time_unix_us}/acknowledgement", post(history::acknowledge_alert))
         .route("/v1/history/events", get(history::search_events))
-        .route("/v1/commands", get(search_history))
+        .route(batch::PATH, get(search_history).post(batch::submit_batch))
         // An ID may contain slashes, encoded or not, so nothing can follow it in a path.
         .route("/v1/commands/{*id}", get(get_command).delete(cancel_command))
         .route("/v1/command", get(get_command_by_query).delete(cancel_command_by_query))
         .route("/v1/events", get(events::stream_events).layer(Extension(authenticator.clone())))
+        .route("/v1/dictionary", get(description::get_dictionary))
         .route("/v1/gateway", get(get_gateway))
         .route("/v1/operator", get(get_operator))
+        .route(
+            "/v1/operators",
+            get(operators::list_operators)
+                .post(operators::add_operator)
+                .delete(operators::revoke_operator)
+                .layer(Extension(authenticator.clone())),
+        )
         .route("/metrics", get(get_metrics))
-        .route_layer(from_fn_with_state((gateway.clone(), authenticator.clone()), access::identify_operator))
+        .merge(changes::create_router(authenticator.clone()))
+        .route_layer(from_fn_with_state(authenticator.clone(), access::identify_operator))
         .route("/openapi.json", get(describe_api))
         .merge(console::create_router())
         .method_not_allowed_fallback(reject_method)
         .with_state(gateway.clone())
-        .fallback(async |uri: Uri| ApiError::NotFound(format!("there is no path {}; see /openapi.json", uri.path())))
+        .fallback(async |uri: Uri| ApiError::NotFound(format!("there is no path {}; see /openapi.json", uri.path())));
+    let forwarder = Forwarder::start_tasks(gateway.clone(), authenticator.clone(), local_routes.clone());
+    local_routes
+        .layer(from_fn_with_state(forwarder.clone(), forwarding::forward_request))
+        .route(forwarding::SCOPED_ROUTE, any(forwarding::forward_scoped_request).with_state(forwarder))
         .layer(from_fn_with_state((gateway.clone(), authenticator), access::check_origin))
+        .layer(from_fn(events::convert_outage))
+        .layer(from_fn(compression::compress_response))
         .layer(from_fn(receive_body))
         .layer(access::create_cors_layer(gateway.clone()))
         .layer(map_response_with_state(gateway, finish_response))
@@ -98,62 +127,63 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
 async fn submit_command(
     State(gateway): State<Gateway>,
     Extension(operator): Extension<Operator>,
-    deferred_check: Option<Extension<access::DeferredTokenCheck>>,
-    aircraft: PathResult<u32>,
+    Extension(withdrawal): Extension<Withdrawal>,
+    AircraftPath(name): AircraftPath,
     query: QueryResult<WaitQuery>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Reply<Command> {
-    let request = read_request(&body)?;
-    let timeout = query?.get_timeout()?;
-    check_reserved_id(&gateway, &request.id).await?;
-    let slot_policy = if prefers_no_wait(&headers) { SlotPolicy::Reject } else { SlotPolicy::Wait };
-    let result =
-        gateway.submit_and_wait(aircraft?.0, &request, &operator, deferred_check.is_some(), slot_policy, timeout).await;
-    result.map(Json).map_err(|error| match error {
-        ApiError::NotFound(message) => ApiError::Invalid(message),
-        error => error,
-    })
+    let (request, timeout) = (parse_json(&body)?, query?.get_timeout()?);
+    let request = SubmitRequest {
+        slot_policy: get_slot_policy(&headers),
+        ..SubmitRequest::parse(resolve_argument(&gateway, &name).await?, &request)?
+    };
+    let submitted = gateway.submit_request(request, &operator, Instant::now(), &withdrawal).await?;
+    Ok(Json(gateway.follow_command(submitted, timeout).await))
 }
 
-/// A command that has such an ID can still be resubmitted.
-async fn check_reserved_id(gateway: &Gateway, id: &str) -> Result<(), ApiError> {
-    if !is_attempt_id(id) {
-        return Ok(());
-    }
-    gateway.find_row(&id.parse()?, None).await.map(drop).map_err(|error| match error {
-        ApiError::NotFound(_) => ApiError::Invalid(format!("id {id:?} is reserved for the MAVLink adapter")),
-        error => error,
-    })
+pub fn get_slot_policy(headers: &HeaderMap) -> SlotPolicy {
+    if prefers_no_wait(headers) { SlotPolicy::Reject } else { SlotPolicy::Wait }
 }
 
 /// Receives the body before any reply. The server closes a connection whose body has not arrived by then, without telling
-/// the client, whose next request would fail.
+/// the client, whose next request would fail. A batch is large, so its handler reads it, once its sender is known.
 async fn receive_body(request: Request, next: Next) -> Response {
+    let path = forwarding::remove_scope(request.uri().path());
+    if request.method() == Method::POST && (path == batch::PATH || changes::POST_PATHS.contains(&path)) {
+        let response = next.run(request).await;
+        return ((!response.status().is_success()).then_some([(CONNECTION, "close")]), response).into_response();
+    }
     let (parts, body) = request.into_parts();
-    let message = match tokio::time::timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await {
-        Ok(Ok(bytes)) => return next.run(Request::from_parts(parts, bytes.into())).await,
-        Ok(Err(error)) => format!("expected a body of at most {MAX_BODY_BYTES} bytes: {error}"),
-        Err(_) => BODY_TIMEOUT_MESSAGE.into(),
-    };
-    ([(CONNECTION, "close")], ApiError::Invalid(message)).into_response()
+    let table_bytes = get_definition().actions.iter().map(ActionDefinition::count_table_bytes).max();
+    let table_bytes = table_bytes.filter(|_| parts.uri.path().ends_with("/commands")).unwrap_or(0);
+    match read_body(body, MAX_BODY_BYTES + table_bytes).await {
+        Ok(bytes) => next.run(Request::from_parts(parts, bytes.into())).await,
+        Err(error) => ([(CONNECTION, "close")], error).into_response(),
+    }
 }
 
-fn read_request(bytes: &[u8]) -> Result<CommandRequest, ApiError> {
+pub async fn read_body(body: Body, max_bytes: usize) -> Result<Bytes, ApiError> {
+    let result = tokio::time::timeout(BODY_TIMEOUT, to_bytes(body, max_bytes)).await;
+    let result = result.map_err(|_| ApiError::Invalid(BODY_TIMEOUT_MESSAGE.into()))?;
+    result.map_err(|error| ApiError::Invalid(format!("expected a body of at most {max_bytes} bytes: {error}")))
+}
+
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     Json::from_bytes(text).map(|Json(request)| request).map_err(|error| ApiError::Invalid(error.body_text()))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct WaitQuery {
+pub struct WaitQuery {
     /// Delay the reply until the state is final or `unknown`, by at most this long; up to 60000.
     #[param(maximum = 60000)]
     wait_ms: Option<u64>,
 }
 
 impl WaitQuery {
-    fn get_timeout(&self) -> Result<Duration, ApiError> {
+    pub fn get_timeout(&self) -> Result<Duration, ApiError> {
         match self.wait_ms.unwrap_or(0) {
             wait_ms @ ..=MAX_WAIT_MS => Ok(Duration::from_millis(wait_ms)),
             wait_ms => Err(ApiError::Invalid(format!("wait_ms is {wait_ms}; expected at most {MAX_WAIT_MS}"))),
@@ -176,7 +206,11 @@ async fn get_command(
     id: PathResult<String>,
     query: QueryResult<WaitQuery>,
 ) -> Reply<Command> {
-    gateway.wait_for_outcome(&parse_path_id(&id?)?, query?.get_timeout()?).await.map(Json)
+    gateway
+        .wait_for_outcome(&parse_path_id(&id?)?, query?.get_timeout()?)
+        .await
+        .and_then(|command| gateway.check_row_owner(command))
+        .map(Json)
 }
 
 /// Cancel a command
@@ -248,15 +282,16 @@ async fn cancel_command_by_query(
 async fn waive_gap(
     State(gateway): State<Gateway>,
     Extension(operator): Extension<Operator>,
-    path: PathResult<(u32, String)>,
+    AircraftPath(aircraft): AircraftPath,
+    path: PathResult<(String, String)>,
 ) -> Result<StatusCode, ApiError> {
-    let (aircraft, name) = path?.0;
+    let (aircraft, (_, name)) = (gateway.resolve_aircraft(&aircraft).await?, path?.0);
     let actuator = parse_actuator(&name).map_err(ApiError::NotFound)?;
     gateway.waive_gap(aircraft, actuator, operator).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 fn prefers_no_wait(headers: &HeaderMap) -> bool {
-    headers.get("prefer").is_some_and(|preference| preference == "wait=0")
+    find_preference(headers, "wait") == Some("0")
 }
 
 /// Search the command history
@@ -266,16 +301,9 @@ fn prefers_no_wait(headers: &HeaderMap) -> bool {
 async fn search_history(
     State(gateway): State<Gateway>,
     headers: HeaderMap,
-    query: QueryResult<HistoryQuery>,
+    AircraftQuery(query): AircraftQuery<HistoryQuery>,
 ) -> Reply<HistoryPage> {
-    gateway.search_verified_history(query?.0, prefers_no_wait(&headers)).await.map(Json)
-}
-
-/// List the aircraft and the gateway's replicas
-#[utoipa::path(get, path = "/v1/aircraft", responses((status = 200, description = "By number", body = Fleet)))]
-async fn list_aircraft(State(gateway): State<Gateway>) -> Reply<Fleet> {
-    let aircraft = gateway.wait_for_statuses(Gateway::list_aircraft).await?;
-    Ok(Json(Fleet { aircraft, replica_states: gateway.get_group().list_replicas() }))
+    gateway.search_verified_history(query, prefers_no_wait(&headers)).await.map(Json)
 }
 
 /// Get an aircraft with its recent frames, samples and setpoints
@@ -284,29 +312,42 @@ async fn list_aircraft(State(gateway): State<Gateway>) -> Reply<Fleet> {
         (status = 200, description = "The aircraft", body = AircraftDetail),
         (status = 404, description = "This gateway does not serve the aircraft", body = ErrorBody),
     ))]
-async fn get_aircraft(State(gateway): State<Gateway>, aircraft: PathResult<u32>) -> Reply<AircraftDetail> {
-    let aircraft = aircraft?.0;
+async fn get_aircraft(State(gateway): State<Gateway>, AircraftPath(name): AircraftPath) -> Reply<AircraftDetail> {
+    let aircraft = gateway.resolve_aircraft(&name).await?;
     gateway.wait_for_statuses(|gateway| gateway.get_aircraft_detail(aircraft)).await.map(Json)
 }
 
-/// Get the gateway's clock, replicas and actions
+/// Get the gateway's clock, ID prefix, replicas and actions
 #[utoipa::path(get, path = "/v1/gateway", responses((status = 200, description = "The gateway", body = GatewayInfo)))]
-async fn get_gateway(State(gateway): State<Gateway>) -> Json<GatewayInfo> {
+async fn get_gateway(
+    State(gateway): State<Gateway>,
+    other_gateways: Option<Extension<Vec<OtherGateway>>>,
+) -> Json<GatewayInfo> {
     // Clients date their commands by this reply, but it must also report a lost majority.
-    let _ = tokio::time::timeout(COMMON_CLOCK_TIMEOUT, gateway.get_group().wait_for_common_clock()).await;
+    let (_, journal_id) = tokio::join!(
+        tokio::time::timeout(COMMON_CLOCK_TIMEOUT, gateway.get_group().wait_for_common_clock()),
+        tokio::time::timeout(COMMON_CLOCK_TIMEOUT, gateway.get_journal_id())
+    );
     let clock_error = gateway.get_group().find_clock_error().map(|error| error.to_string());
     let envelope = gateway.get_law().envelope;
-    let actions = CommandAction::ALL.map(|name| ActionInfo {
+    let actions = CommandAction::iter_all().map(|name| ActionInfo {
         name,
-        is_repeatable: !CommandAction::NON_REPEATABLE.contains(&name),
+        is_repeatable: name.is_repeatable(),
         range: compute_range(&envelope, name, None),
     });
     Json(GatewayInfo {
         time_unix_ms: read_unix_time_ms(),
         clock_error,
+        id_prefix: journal_id.ok().and_then(Result::ok).map(JournalId::format_id_prefix),
+        first_aircraft: gateway.get_aircraft_range().start,
+        aircraft_count: gateway.get_aircraft_range().len() as u32,
+        active_aircraft: gateway.list_active_aircraft(),
+        other_gateways: other_gateways.map(|Extension(gateways)| gateways).unwrap_or_default(),
+        gateway_index: gateway.get_group().membership.gateway_index,
+        gateway_count: gateway.get_group().membership.gateways.len(),
         replicas: gateway.list_replica_urls(),
         replica_states: gateway.get_group().list_replicas(),
-        actions: actions.into(),
+        actions: actions.collect(),
     })
 }
 
@@ -324,18 +365,21 @@ async fn get_operator(Extension(operator): Extension<Operator>) -> Json<Operator
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, description = "OpenMetrics", content_type = "application/openmetrics-text", body = String)))]
 async fn get_metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let counts = gateway.get_local_value(StageCounts::KEY).await.ok().map(Option::unwrap_or_default);
+    let counts = gateway.find_stage_counts().await;
     if let Ok(byte_count) = gateway.measure_log_bytes().await {
         gateway.get_metrics().write_ahead_log_bytes.set(byte_count as i64);
     }
-    let fleet = gateway.list_aircraft().unwrap_or_default();
-    let text = gateway.get_metrics().encode_text(&fleet, gateway.get_group(), counts);
+    let encode_text = move || {
+        let fleet = gateway.list_aircraft().unwrap_or_default();
+        gateway.get_metrics().encode_text(&fleet, gateway.get_group(), counts)
+    };
+    let text = run_blocking(encode_text).await;
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 
 async fn reject_method(method: Method, uri: Uri) -> impl IntoResponse {
     let error = format!("{} does not take the method {method}; see /openapi.json", uri.path());
-    (StatusCode::METHOD_NOT_ALLOWED, Json(ErrorBody { error }))
+    (StatusCode::METHOD_NOT_ALLOWED, Json(ErrorBody { error, id_prefix: None }))
 }
 
 async fn describe_api(State(gateway): State<Gateway>) -> Json<serde_json::Value> {
@@ -347,31 +391,4 @@ async fn finish_response(State(gateway): State<Gateway>, mut response: Response)
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     response
-}
-
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        let (status, header) = match self {
-            Self::Invalid(_) => (StatusCode::BAD_REQUEST, None),
-            Self::Unauthenticated(_) => (StatusCode::UNAUTHORIZED, Some([(WWW_AUTHENTICATE, "Bearer")])),
-            Self::Forbidden(_) => (StatusCode::FORBIDDEN, None),
-            Self::NotFound(_) => (StatusCode::NOT_FOUND, None),
-            Self::Conflict(_) => (StatusCode::CONFLICT, None),
-            Self::Overloaded(_) => (StatusCode::TOO_MANY_REQUESTS, Some([(RETRY_AFTER, "1")])),
-            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, Some([(RETRY_AFTER, "1")])),
-        };
-        (status, header, Json(ErrorBody { error: self.to_string() })).into_response()
-    }
-}
-
-impl From<PathRejection> for ApiError {
-    fn from(rejection: PathRejection) -> Self {
-        Self::Invalid(rejection.body_text())
-    }
-}
-
-impl From<QueryRejection> for ApiError {
-    fn from(rejection: QueryRejection) -> Self {
-        Self::Invalid(rejection.body_text())
-    }
 }

@@ -3,68 +3,62 @@
 use std::io::{Read, Write};
 use std::time::Instant;
 
-use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, ProcessStatus};
-use gerrow_record::Topology;
+use gerrow_gateway_core::operation::{Operation, RecoveryStatus, Reply};
+use gerrow_gateway_core::test_support::create_healthy_status;
+use gerrow_journal::replication::{Membership, ReplicaThreads, start_replica};
+use gerrow_journal::test_support::{create_journal, fill_journal, list_queries};
+use gerrow_journal::{FLEET_RECORD_KEY, JournalWriter, StoredValue, Transaction, ValueEdit};
 use tokio::runtime::Runtime;
 
 use super::*;
-use crate::inbox::{Operation, Recovery, Reply};
-use crate::journal::JournalWriter;
-use crate::journal::tests::{create_journal, fill_journal, list_queries};
-use crate::operators::{Operator, Rights, TOKEN_FILE_NAME, TokenFile};
-use crate::replication::{Membership, ReplicaThreads, start_replica};
+use crate::fleet_record::FleetRecord;
+use crate::operators::{Operator, OperatorEntry, OperatorList, Rights, TokenHash};
 
 const AIRCRAFT_COUNT: usize = 400;
 
-pub fn create_healthy_status() -> AircraftStatus {
-    let create_process_status = |process| ProcessStatus {
-        process,
-        pid: Some(100_000),
-        health: Health::Healthy,
-        active: false,
-        age_ns: Some(1),
-        recent_votes: u64::MAX,
-        sample: None,
-        mismatch: None,
-    };
-    let processes = Topology::ONE_LANE.iter_onboard().map(create_process_status).collect();
-    AircraftStatus {
-        mode: AircraftMode::Flying,
-        frame_time_ns: Some(1),
-        accepts_commands: true,
-        processes,
-        surfaces: None,
-        missed_frame_count: None,
-        gaps: Vec::new(),
-        unrecorded: Vec::new(),
-        unresponsive: Vec::new(),
-    }
-}
-
 /// The server applies the rules for an address beyond loopback if `is_loopback` is false.
-fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, ReplicaThreads), SocketAddr) {
+fn start_test_server(
+    writer: JournalWriter,
+    is_loopback: bool,
+) -> ((Runtime, ReplicaThreads, Arc<Authenticator>), SocketAddr) {
     let directory = writer.get_directory().to_owned();
     let status = create_healthy_status();
     let law = gerrow_law::create_reference_law().get_description().clone();
-    let (driver, inbox) = crate::inbox::create_inbox().unwrap();
+    let (driver, inbox) = gerrow_journal::inbox::create_inbox().unwrap();
     std::thread::spawn(move || {
         for input in inbox.queue {
-            if let crate::inbox::Input::Request { request, .. } = input {
+            if let gerrow_journal::inbox::Input::Request { request, .. } = input {
                 let _ = request.reply.send(match request.operation {
-                    Operation::GetRecovery { .. } => Ok(Reply::Recovery(Recovery::default())),
-                    _ => Err(crate::api::ApiError::NotFound(String::new())),
+                    Operation::GetRecovery { .. } => Ok(Reply::Recovery(RecoveryStatus::default())),
+                    _ => Err(gerrow_api::ApiError::NotFound(String::new())),
                 });
             }
         }
     });
-    let membership = Membership { replicas: Vec::new(), own_index: 0, group_name: String::new() };
-    let (group, threads) = start_replica(membership, writer, driver).unwrap();
-    let gateway = Gateway::new(0, std::iter::repeat_n(status, AIRCRAFT_COUNT), law, directory.clone(), group);
-    let authenticator = Authenticator::new(directory.join(TOKEN_FILE_NAME), is_loopback, false).unwrap();
-    let runtime = Runtime::new().unwrap();
-    let address =
-        runtime.block_on(async { start_server(([127, 0, 0, 1], 0).into(), gateway, authenticator.into()).unwrap() });
-    ((runtime, threads), address)
+    let (group, threads) = start_replica(Membership::default(), writer, driver).unwrap();
+    let gateway = Gateway::new(
+        0..AIRCRAFT_COUNT as u32,
+        (0..).zip(vec![status; AIRCRAFT_COUNT]),
+        Default::default(),
+        law,
+        directory.clone(),
+        group,
+    );
+    let (runtime, listen_ip) = (Runtime::new().unwrap(), [if is_loopback { 127 } else { 10 }, 0, 0, 1]);
+    let _context = runtime.enter();
+    let authenticator =
+        Authenticator::start_tasks(gateway.clone(), &Default::default(), listen_ip.into(), &directory, false);
+    let address = start_server(([127, 0, 0, 1], 0).into(), gateway, authenticator.clone()).unwrap();
+    ((runtime, threads, authenticator), address)
+}
+
+/// Returns the token of a new operator with the rights `view`.
+fn add_operator(writer: &mut JournalWriter) -> &'static str {
+    let entries = vec![OperatorEntry::new(Operator { name: "day".into(), rights: Rights::View }, "gerrow_day")];
+    let record = FleetRecord::default().replace_operators(OperatorList { entries, ..OperatorList::default() });
+    let edits = vec![ValueEdit::Put(vec![StoredValue::encode_json(FLEET_RECORD_KEY.into(), &record)])];
+    writer.commit_transaction(&Transaction { edits, ..Transaction::default() }).unwrap();
+    "gerrow_day"
 }
 
 /// Returns the status and the size of the reply. `headers` are lines that end in CRLF.
@@ -99,17 +93,16 @@ fn connection_outlasts_a_request_that_is_refused_before_its_body_arrives() {
 
 #[test]
 fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
-    let (directory, writer, _reader) = create_journal();
-    let (path, operator) =
-        (directory.path().join(TOKEN_FILE_NAME), Operator { name: "day".into(), rights: Rights::View });
-    let token = TokenFile::update_file(&path, |tokens| tokens.add_operator(operator)).unwrap();
-    let (_runtime, address) = start_test_server(writer, false);
+    let (_directory, mut writer, _reader) = create_journal();
+    let token = add_operator(&mut writer);
+    let ((_runtime, _threads, authenticator), address) = start_test_server(writer, false);
     let authorized = format!("Host: gateway.example\r\nAuthorization: Bearer {token}\r\n");
     for (route, expected) in [
         ("GET /v1/aircraft", Some(200)),
         ("GET /v1/aircraft/0", Some(200)),
         ("GET /v1/commands", Some(200)),
         ("GET /v1/history/events", Some(200)),
+        ("GET /v1/positions", Some(200)),
         ("GET /v1/aircraft/0/telemetry", Some(200)),
         ("POST /v1/aircraft/0/alerts/1/acknowledgement", Some(403)),
         ("GET /v1/operator", Some(200)),
@@ -125,7 +118,7 @@ fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
         }
         assert!(expected.is_none_or(|status| send_request(address, route, &authorized).0 == status), "{route}");
     }
-    std::fs::remove_file(path).unwrap();
+    authenticator.store.add_revocations(&[TokenHash::hash_token(token)].into());
     for headers in [&authorized, "Host: localhost\r\n"] {
         assert_eq!(send_request(address, "GET /v1/aircraft", headers).0, 401);
     }
@@ -133,16 +126,14 @@ fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
 
 #[test]
 fn stream_ends_after_a_revocation_while_it_replays() {
-    let (directory, mut writer, _reader) = create_journal();
+    let (_directory, mut writer, _reader) = create_journal();
     fill_journal(&mut writer, 30_000);
-    let (path, operator) =
-        (directory.path().join(TOKEN_FILE_NAME), Operator { name: "day".into(), rights: Rights::View });
-    let token = TokenFile::update_file(&path, |tokens| tokens.add_operator(operator)).unwrap();
-    let (_runtime, address) = start_test_server(writer, false);
+    let token = add_operator(&mut writer);
+    let ((_runtime, _threads, authenticator), address) = start_test_server(writer, false);
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     write!(stream, "GET /v1/events HTTP/1.0\r\nAuthorization: Bearer {token}\r\nLast-Event-ID: 0\r\n\r\n").unwrap();
     stream.read_exact(&mut [0; 1000]).unwrap();
-    TokenFile::update_file(&path, |tokens| tokens.revoke_operator("day")).unwrap();
+    authenticator.store.add_revocations(&[TokenHash::hash_token(token)].into());
     std::thread::sleep(Duration::from_secs(2));
     let mut rest = String::new();
     // The gateway resets a connection that has accepted no data for `WRITE_TIMEOUT`.

@@ -1,7 +1,7 @@
 //! P4: how a starting surface bounds the frames that were used, when no clock and no lane's record knows them.
 //!
 //! The stored summary can be minutes old. A reservation alone would be a bound, but would put frame time far ahead of
-//! right wall clocks, which are all that is left once this memory is lost too (journal/frame-floor.md).
+//! right wall clocks, which are all that is left once this memory is lost too (journal/decisions/frame-floor.md).
 
 use serde::{Deserialize, Serialize};
 

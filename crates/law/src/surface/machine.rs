@@ -4,18 +4,24 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Epoch, Execution, FrameFloor, KnownEpochs, LaneGrant, MAX_EXECUTION_COUNT, MAX_LANE_COUNT, Summary, SurfaceReport,
-    SurfaceRequest,
+    Epoch, Execution, FrameFloor, KnownEpochs, LaneGrant, LaneVersions, MAX_EXECUTION_COUNT, MAX_LANE_COUNT,
+    MissedFrames, Summary, SurfaceReport, SurfaceRequest,
 };
-use crate::driver::{MAX_CLOSURE_LIFETIME_NS, Mark, SAFE_STATE_MISSED_FRAMES};
-use crate::{Digest, Frame, Sequence};
+use crate::driver::{Mark, SAFE_STATE_MISSED_FRAMES};
+use crate::stored::{DecodeError, decode_versioned, encode_versioned};
+use crate::{Digest, Frame, RetainedState, Sequence};
 
 /// The most records that wait for a majority. One lane's actuations may lead another's by this many frames.
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// Between the reports that only make up for a lost one.
 const REPORT_INTERVAL_FRAMES: u64 = 10;
+/// A surface whose last output is older than this has stalled.
+const MAX_MOVING_GAP_FRAMES: u64 = 3;
 /// More than the timeouts between two writes of the memory.
 const EPOCH_MARGIN: u64 = 4096;
+/// Between the writes that only a change of the retained state causes.
+const RETAINED_WRITE_INTERVAL_FRAMES: u64 = 50;
+const FORMAT_VERSION: u8 = 1;
 
 /// What the surface stores. A write is due whenever `revision` changes, and any other state of it may be written too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,12 +36,20 @@ pub struct SurfaceMemory {
     pub mark: Option<Mark>,
     /// Whether the surface may have forgotten a higher mark, and no later closure at or above `mark` has proven it.
     pub is_mark_unproven: bool,
-    pub missed_count: u64,
     #[serde(default)]
     pub frame_floor: FrameFloor,
 }
 
 impl SurfaceMemory {
+    /// Returns the stored form, which begins with its format version. Later releases decode it, whatever fields they have.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode_versioned(FORMAT_VERSION, self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_versioned(FORMAT_VERSION, bytes)
+    }
+
     fn get_last_sequence(&self) -> Sequence {
         self.summary.map_or(Sequence(0), |summary| summary.history.get_last_sequence())
     }
@@ -98,20 +112,24 @@ pub struct Surface {
     durable_revision: u64,
     durable_sequence: Sequence,
     durable_mark: Option<Mark>,
-    is_durable_mark_unproven: bool,
-    first_request_ns: Option<i64>,
     lanes: [Option<LaneSlot>; MAX_LANE_COUNT],
     last_token: u64,
+    /// No token has a lower version. It is not stored: after a start, a lane that has moved installs it again.
+    installed_version: u64,
     /// The records that a minority has sent, oldest first, each with a bit for each lane.
     candidates: ArrayVec<(Frame, Digest, u8), MAX_CANDIDATE_COUNT>,
     recent_outputs: u64,
-    /// How many frames a lane's seed is ahead of the stored summary, in its epoch. They don't count as missed.
-    unstored_frame_count: u64,
+    missed_frames: Option<MissedFrames>,
+    /// While `missed_frames` is `None`: the frames that the timer has counted since the start, and the number of the first
+    /// one, once a lane has told the time.
+    initial_outage: (u64, Option<Frame>),
     clock_frame: Frame,
     /// The bound of the earlier starts' frames, until this one's first output.
     inherited_frame: Option<Frame>,
     /// The latest frame that was used since the last reading of the wall clock.
     untimed_frame: Option<Frame>,
+    /// The retained state at the last write that it caused, and the frame of that write.
+    stored_retained: (RetainedState, Frame),
     report_count: u64,
     is_report_due: bool,
     changes: Vec<SurfaceChange>,
@@ -124,6 +142,7 @@ impl Surface {
         let freshness = if stored.is_some() { freshness } else { Freshness::Unproven };
         let clock_frame = stored.as_ref().and_then(|stored| stored.summary).map_or(Frame(0), |summary| summary.frame);
         let inherited_frame = stored.as_ref().map(|stored| stored.frame_floor.find_floor(clock_frame, start_time_us));
+        let retained = stored.as_ref().and_then(|stored| stored.summary).map(|summary| summary.retained);
         let mut surface = Self {
             lane_majority: lane_count as u32 / 2 + 1,
             start_time_us,
@@ -131,16 +150,17 @@ impl Surface {
             durable_revision: 0,
             durable_sequence: Sequence(0),
             durable_mark: None,
-            is_durable_mark_unproven: true,
-            first_request_ns: None,
             lanes: [None; _],
             last_token: start_time_us,
+            installed_version: 0,
             candidates: ArrayVec::new(),
             recent_outputs: 0,
-            unstored_frame_count: 0,
+            missed_frames: None,
+            initial_outage: (0, None),
             clock_frame,
             inherited_frame: inherited_frame.filter(|&frame| frame > Frame(0)),
             untimed_frame: None,
+            stored_retained: (retained.unwrap_or_default(), Frame(0)),
             report_count: 0,
             is_report_due: false,
             changes: Vec::new(),
@@ -151,6 +171,16 @@ impl Surface {
 
     pub fn get_memory(&self) -> &SurfaceMemory {
         &self.memory
+    }
+
+    /// Returns `None` until the first output of a start that continues no counter.
+    pub fn get_missed_frames(&self) -> Option<MissedFrames> {
+        self.missed_frames
+    }
+
+    /// Continues an earlier start's counter. The caller must have proof that the stored summary is that start's last output.
+    pub fn resume_missed_frames(&mut self, missed_frames: MissedFrames) {
+        self.missed_frames = Some(missed_frames);
     }
 
     pub fn get_lane_majority(&self) -> u32 {
@@ -171,7 +201,7 @@ impl Surface {
         match self.get_timeout_frame() {
             Some(timeout_frame) if frame < timeout_frame => {}
             Some(_) => self.begin_next_epoch(EpochCause::Timeout),
-            None => self.is_report_due = true,
+            None => (self.is_report_due, self.initial_outage.0) = (true, self.initial_outage.0 + 1),
         }
     }
 
@@ -196,6 +226,10 @@ impl Surface {
 
     /// `arrival_ns` is on the clock of the closure's deadline.
     pub fn handle_request(&mut self, lane: usize, request: &SurfaceRequest, arrival_ns: i64) {
+        if !self.admit_versions(lane, request.versions) {
+            self.is_report_due = true;
+            return;
+        }
         if request.epoch > self.memory.epoch {
             // This start's epochs may have had the numbers of forgotten ones.
             self.skip_epochs(request.epoch, Freshness::Unproven);
@@ -206,6 +240,7 @@ impl Surface {
         if self.get_timeout_frame().is_none() {
             if request.marked_through > Frame(0) {
                 self.note_used_frame(request.marked_through);
+                self.locate_initial_outage(request.marked_through + 1);
             } else if let Some(inherited_frame) = self.inherited_frame {
                 // P4: a lane without a record may have used any frame up to this, and continues after it.
                 self.clock_frame = self.clock_frame.max(inherited_frame);
@@ -219,24 +254,21 @@ impl Surface {
         if let Some(seed) = request.seed.filter(needs_seed) {
             (self.memory.summary, self.memory.mark) = (Some(seed), self.memory.mark.max(seed.history.mark));
             self.memory.revision += 1;
-            self.unstored_frame_count = 0;
             self.begin_next_epoch(EpochCause::Seeded);
-        } else if let Some((seed, own)) = request.seed.zip(self.memory.summary)
-            && seed.epoch == own.epoch
-        {
-            self.unstored_frame_count = self.unstored_frame_count.max(seed.frame.count_since(own.frame));
         }
-        let first_request_ns = *self.first_request_ns.get_or_insert(arrival_ns);
         if let Some(closure) = request.closure.filter(|closure| arrival_ns < closure.deadline_ns) {
             let (memory, mark) = (&mut self.memory, Some(closure.mark));
-            let is_proof = memory.is_mark_unproven && closure.deadline_ns >= first_request_ns + MAX_CLOSURE_LIFETIME_NS;
+            let is_proof = memory.is_mark_unproven && closure.memory_id == memory.known_epochs.get_memory_id();
             if mark > memory.mark || is_proof && mark == memory.mark {
                 memory.is_mark_unproven &= !is_proof;
                 (memory.mark, memory.revision) = (mark, memory.revision + 1);
             }
         }
         let revision = self.memory.revision;
-        self.fence_lane(lane, request.boot).unanswered.get_or_insert((request.number, revision));
+        let slot = self.fence_lane(lane, request.boot);
+        slot.grant.received_number = slot.grant.received_number.max(request.number);
+        slot.grant.version = slot.grant.version.max(request.versions.latest);
+        slot.unanswered.get_or_insert((request.number, revision));
         self.answer_requests();
     }
 
@@ -253,7 +285,6 @@ impl Surface {
     pub fn handle_synced(&mut self, memory: &SurfaceMemory) {
         if memory.revision > self.durable_revision {
             (self.durable_revision, self.durable_mark) = (memory.revision, memory.mark);
-            self.is_durable_mark_unproven = memory.is_mark_unproven;
             self.durable_sequence = memory.get_last_sequence();
             self.answer_requests();
         }
@@ -288,13 +319,35 @@ impl Surface {
                 grants: self.lanes.map(|slot| Some(slot?.grant)),
                 executions: self.memory.executions.clone(),
                 durable_sequence: self.durable_sequence,
+                high_water_mark: self.memory.mark,
                 durable_mark: self.durable_mark,
-                is_mark_unproven: self.is_durable_mark_unproven,
+                is_mark_unproven: self.memory.is_mark_unproven,
                 clock_frame: self.clock_frame,
                 recent_outputs: self.recent_outputs,
-                missed_count: self.memory.missed_count,
+                missed_frames: self.missed_frames.or(self.get_initial_outage()),
             }
         })
+    }
+
+    /// P1: returns whether a lane with these versions may have a token. One that has moved first *installs* its version. That
+    /// voids the tokens of its predecessor, and of each lane that may still listen to that (`move-model`).
+    fn admit_versions(&mut self, lane: usize, LaneVersions { own, latest }: LaneVersions) -> bool {
+        if own > self.installed_version {
+            let is_older = |index: &usize| self.lanes[*index].is_some_and(|slot| slot.grant.version < own);
+            let older_lanes: ArrayVec<_, MAX_LANE_COUNT> = (0..MAX_LANE_COUNT).filter(is_older).collect();
+            // The wait only saves frames: while outputs come, the other lanes have time to raise their tokens.
+            let is_moving = self.get_timeout_frame().is_some()
+                && self.memory.summary.is_some_and(|last| self.clock_frame <= last.frame + MAX_MOVING_GAP_FRAMES);
+            if is_moving && older_lanes.iter().any(|&index| index != lane) {
+                return false;
+            }
+            self.installed_version = own;
+            for index in older_lanes {
+                self.lanes[index] = None;
+                self.candidates.iter_mut().for_each(|(_, _, lanes)| *lanes &= !(1 << index));
+            }
+        }
+        latest >= self.installed_version
     }
 
     /// Returns the lane's slot. A new boot gets a new token, and no actuation of an earlier one counts any more.
@@ -303,7 +356,16 @@ impl Surface {
         self.lanes[lane].get_or_insert_with(|| {
             self.last_token += 1;
             self.candidates.iter_mut().for_each(|(_, _, lanes)| *lanes &= !(1 << lane));
-            LaneSlot { grant: LaneGrant { boot, fencing_token: self.last_token, answered_number: 0 }, unanswered: None }
+            LaneSlot {
+                grant: LaneGrant {
+                    boot,
+                    fencing_token: self.last_token,
+                    version: 0,
+                    received_number: 0,
+                    answered_number: 0,
+                },
+                unanswered: None,
+            }
         })
     }
 
@@ -343,13 +405,35 @@ impl Surface {
         let age_frames = last_frame.map_or(1, |last_frame| summary.frame.count_since(last_frame));
         let earlier_outputs = if last_frame.is_some() { self.recent_outputs } else { u64::MAX };
         self.recent_outputs = earlier_outputs.unbounded_shl(age_frames.min(64) as u32) | 1;
-        let missed_count = (age_frames - 1).saturating_sub(std::mem::take(&mut self.unstored_frame_count));
-        (memory.summary, memory.missed_count) = (Some(summary), memory.missed_count + missed_count);
+        self.locate_initial_outage(summary.frame);
+        self.missed_frames = Some(match self.missed_frames {
+            Some(missed) => MissedFrames { count: missed.count + age_frames - 1, ..missed },
+            None => self.get_initial_outage().unwrap_or(MissedFrames { first_frame: summary.frame, count: 0 }),
+        });
+        let memory = &mut self.memory;
+        memory.summary = Some(summary);
+        let (stored_retained, write_frame) = self.stored_retained;
+        if summary.retained != stored_retained && summary.frame >= write_frame + RETAINED_WRITE_INTERVAL_FRAMES {
+            (self.stored_retained, memory.revision) = ((summary.retained, summary.frame), memory.revision + 1);
+        }
         (self.clock_frame, self.inherited_frame, self.untimed_frame) = (summary.frame, None, None);
         self.note_used_frame(summary.frame);
         self.candidates.retain(|(frame, ..)| *frame > summary.frame);
         self.is_report_due |= was_safe || summary.frame.0 % REPORT_INTERVAL_FRAMES < age_frames;
         self.changes.push(SurfaceChange::Moved { summary, was_safe });
+    }
+
+    /// An aircraft that has no earlier output has missed nothing.
+    fn locate_initial_outage(&mut self, current_frame: Frame) {
+        if let (None, Some(last)) = (self.missed_frames, self.memory.summary.filter(|last| !last.is_migrated())) {
+            let (frame_count, first_frame) = &mut self.initial_outage;
+            first_frame.get_or_insert((current_frame - *frame_count).max(last.frame + 1));
+        }
+    }
+
+    fn get_initial_outage(&self) -> Option<MissedFrames> {
+        let (count, first_frame) = self.initial_outage;
+        Some(MissedFrames { first_frame: first_frame?, count })
     }
 
     fn note_used_frame(&mut self, frame: Frame) {
@@ -372,6 +456,7 @@ impl Surface {
             Freshness::Unproven => self.memory.known_epochs = KnownEpochs { first: epoch, earlier: ArrayVec::new() },
         }
         let is_current = freshness == Freshness::Current;
+        (self.missed_frames, self.initial_outage) = (None, (0, None));
         self.memory.is_mark_unproven |= !is_current;
         self.memory.revision += 1;
         self.begin_epoch(epoch, if is_current { EpochCause::Restart } else { EpochCause::MemoryLost });

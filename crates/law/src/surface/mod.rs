@@ -5,6 +5,8 @@
 mod execution_deltas;
 mod frame_floor;
 mod machine;
+mod setting_sequences;
+mod unversioned;
 
 use std::fmt;
 use std::ops::Range;
@@ -13,9 +15,10 @@ use arrayvec::ArrayVec;
 pub use frame_floor::FrameFloor;
 pub use machine::{EpochCause, Freshness, Surface, SurfaceChange, SurfaceMemory};
 use serde::{Deserialize, Serialize};
+pub use unversioned::UnversionedSurfaceMemory;
 
 use crate::driver::{Mark, SAFE_STATE_MISSED_FRAMES};
-use crate::{Digest, Frame, Sequence, Setpoints, Values};
+use crate::{Digest, Frame, MAX_SETTING_COUNT, MemoryId, RetainedState, Sequence, SettingWords, Values};
 
 pub const MAX_LANE_COUNT: usize = 3;
 /// As many as the gateway can have in flight.
@@ -43,6 +46,11 @@ pub struct KnownEpochs {
 }
 
 impl KnownEpochs {
+    /// Returns a name that changes whenever the surface may have lost its memory.
+    pub fn get_memory_id(&self) -> MemoryId {
+        MemoryId(self.first.0.to_le_bytes())
+    }
+
     pub fn contains_epoch(&self, epoch: Epoch) -> bool {
         epoch >= self.first || self.earlier.iter().any(|epochs| epochs.contains(&epoch))
     }
@@ -61,8 +69,9 @@ impl KnownEpochs {
 /// The setpoint commands in a record and its ancestors. `Sequence(0)` stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SetpointHistory {
-    /// The command that last changed each setpoint, in the order of the fields of [`Setpoints`].
-    pub sequences: [Sequence; 3],
+    /// The command that last changed each setting, in the order of their declaration.
+    #[serde(with = "setting_sequences")]
+    pub sequences: [Sequence; MAX_SETTING_COUNT],
     /// Element N is the command in the record that is N frames older.
     pub recent: [Sequence; RECENT_FRAME_COUNT],
     /// The mark of the latest command in `recent`.
@@ -70,6 +79,14 @@ pub struct SetpointHistory {
 }
 
 impl SetpointHistory {
+    /// `sequences` are those of the first settings.
+    pub fn from_sequences(sequences: &[Sequence]) -> Self {
+        Self {
+            sequences: std::array::from_fn(|index| sequences.get(index).copied().unwrap_or_default()),
+            ..Self::default()
+        }
+    }
+
     pub fn get_last_sequence(&self) -> Sequence {
         self.sequences.into_iter().fold(Sequence(0), Sequence::max)
     }
@@ -86,14 +103,20 @@ impl SetpointHistory {
     }
 }
 
-/// What the surface keeps of a record: enough for the channels to compute a reset on it.
+/// What the surface keeps of a record: enough for the channels to compute a reset on it. A driver only carries it. Its
+/// fields after `digest` follow the aircraft's declaration, and are no part of the drivers' interface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Summary {
     pub epoch: Epoch,
     pub frame: Frame,
     pub digest: Digest,
-    pub setpoints: Setpoints,
+    #[doc(hidden)]
+    pub setpoints: SettingWords,
+    #[doc(hidden)]
     pub history: SetpointHistory,
+    /// The argument of [`RetainedLayout::compute_safe_output`](crate::RetainedLayout::compute_safe_output).
+    #[serde(default)]
+    pub retained: RetainedState,
 }
 
 impl Summary {
@@ -133,6 +156,16 @@ pub struct SurfaceRequest {
     /// The latest summary that the lane was ever reported, from which a surface without memory takes its setpoints.
     pub seed: Option<Summary>,
     pub closure: Option<Closure>,
+    pub versions: LaneVersions,
+}
+
+/// Versions of the aircraft's configuration. Both are 0 until a lane moves to another host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LaneVersions {
+    /// The version that put this lane on its host.
+    pub own: u64,
+    /// The highest such version among the lanes, as far as this one knows.
+    pub latest: u64,
 }
 
 /// Raises the surface's mark, if it arrives before `deadline_ns`.
@@ -140,6 +173,8 @@ pub struct SurfaceRequest {
 pub struct Closure {
     pub mark: Mark,
     pub deadline_ns: i64,
+    /// If this is [`KnownEpochs::get_memory_id`], and the surface's mark is then `mark`, that mark is proven.
+    pub memory_id: MemoryId,
 }
 
 /// The boot of a lane whose actuations count.
@@ -147,6 +182,10 @@ pub struct Closure {
 pub struct LaneGrant {
     pub boot: [u8; 8],
     pub fencing_token: u64,
+    /// The highest [`LaneVersions::latest`] that `boot` has sent with this token.
+    pub version: u64,
+    /// The highest request of `boot` that the surface has received.
+    pub received_number: u64,
     /// A request of `boot` after which the surface's memory has been durable, or 0.
     pub answered_number: u64,
 }
@@ -173,15 +212,36 @@ pub struct SurfaceReport {
     pub executions: ArrayVec<Execution, MAX_EXECUTION_COUNT>,
     /// The executions up to this one are durable.
     pub durable_sequence: Sequence,
+    pub high_water_mark: Option<Mark>,
+    /// The high-water mark that survives a power cut.
     pub durable_mark: Option<Mark>,
-    /// [`SurfaceMemory::is_mark_unproven`], as stored with `durable_mark`.
+    /// See [`SurfaceMemory::is_mark_unproven`].
     pub is_mark_unproven: bool,
     /// The latest frame that may have been used, plus those that the surface has counted since. Frame time must pass it.
     pub clock_frame: Frame,
     /// Bit N is set if the frame N before the summary's moved the surface.
     pub recent_outputs: u64,
-    /// The frames without an output between the first output and the last.
-    pub missed_count: u64,
+    /// Up to the summary's frame, or up to now if the counter began after that. `None` until a start that continues no
+    /// counter has an output, or has an earlier one and the time from a lane.
+    pub missed_frames: Option<MissedFrames>,
+}
+
+/// Counts the frames without an output. A stored memory can lack the last outputs, so a start begins a new counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MissedFrames {
+    /// The first frame that the counter covers, which identifies it.
+    pub first_frame: Frame,
+    pub count: u64,
+}
+
+impl MissedFrames {
+    /// Returns `current`, unless it is `None` or `previous` is a higher reading of the same counter.
+    pub fn merge_readings(previous: Option<Self>, current: Option<Self>) -> Option<Self> {
+        match previous.zip(current) {
+            Some((old, new)) if old.first_frame == new.first_frame && old.count > new.count => previous,
+            _ => current.or(previous),
+        }
+    }
 }
 
 impl SurfaceReport {

@@ -1,50 +1,38 @@
-//! `cargo`, `engine` and `fuel`: the actuators of non-repeatable commands.
+//! The actuator of a device that executes non-repeatable commands.
 //!
-//! The actuator decides whether a command may execute, and the device whether it did. So a command that may have
-//! reached the device, from this boot or an earlier one, gets no receipt until the device has answered for it. The
-//! actuator stores nothing.
+//! The actuator decides whether a command is authentic and bound, and the device whether it executes. Each receipt repeats
+//! what the device has said. So the actuator stores nothing, and its restart needs nothing from the gateway.
 
 use std::collections::BTreeMap;
 
-use gerrow_law::driver::{DiscreteReply, ExecutionStatus};
-use gerrow_record::{Event, Frame, Note, Process, Sequence};
+use gerrow_law::discrete::{DiscreteReply, ExecutionStatus};
+use gerrow_record::{Event, Frame, Note, Process, ProcessSet, Sequence};
 
-use super::device::DeviceClient;
+use super::device::{CommandKey, DeviceLink};
+use super::pending::{Intent, PendingCommand, get_command_key};
 use crate::EXECUTION_WINDOW_FRAMES;
-use crate::config::BootId;
 use crate::context::{Context, Machine};
 use crate::keys::Purpose;
-use crate::message::{CommandDelivery, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, RoleReport, SignedCommand};
+use crate::message::{
+    CommandDelivery, Invalidation, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, RoleReport, SignedCommand,
+};
 
-const MAX_RECEIPTS: usize = 4 * MAX_IN_FLIGHT_COMMANDS;
-
-/// A command that is closed for one boot can be signed for another, so its state is kept for each boot that it names.
-type CommandKey = (Sequence, BootId);
-
-/// A command without a receipt.
-#[derive(Clone, Debug, Hash)]
-struct PendingCommand {
-    command: SignedCommand,
-    /// Whether it may have reached the device, which has not yet answered for it.
-    is_unconfirmed: bool,
-    /// Whether it must not be actuated: the gateway has closed it, or it names another boot.
-    is_closing: bool,
-    /// The latest frame to which it is bound; `None` once that frame's window has passed.
-    bound_frame: Option<Frame>,
-}
+/// Bounds both tables. The device is asked again about a command that has been dropped.
+const MAX_COMMAND_COUNT: usize = 2 * MAX_IN_FLIGHT_COMMANDS;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct DiscreteActuator {
-    device: DeviceClient,
+    device: DeviceLink,
     pending: BTreeMap<CommandKey, PendingCommand>,
-    receipts: BTreeMap<CommandKey, LogEntry>,
-    /// No command up to this may be actuated: a later one has executed (P3), or its receipt may have been evicted.
-    closed_through: Sequence,
+    /// The latest receipts that hold for every version of their command.
+    final_receipts: BTreeMap<Sequence, LogEntry>,
+    /// The highest command that this boot has passed to the device for execution.
+    actuated_through: Sequence,
     clock_jump_count: u8,
 }
 
 impl DiscreteActuator {
-    /// Returns the pending state of `command`, if it is authentic and has no outcome. A known outcome goes to `sender`.
+    /// Returns the pending state of `command`, if it is authentic and has no final receipt. A final receipt goes to `sender`.
     /// `is_bound` says that two channels have bound it, and that its window is open.
     fn admit_command(
         &mut self,
@@ -53,37 +41,31 @@ impl DiscreteActuator {
         is_bound: bool,
         context: &mut Context,
     ) -> Option<&mut PendingCommand> {
-        let key @ (sequence, boot) = (command.body.sequence, BootId(command.body.incarnation.0));
-        let own_key = (sequence, context.endpoint.boot);
-        // While this boot's actuation is unconfirmed, the closure for an earlier boot is no answer.
-        let is_undecided = key != own_key && self.pending.get(&own_key).is_some_and(|own| own.is_unconfirmed);
-        if command.get_actuator() != context.get_process() || is_undecided {
-            return None;
-        }
-        let known = self.pending.get(&key).map(|pending| &pending.command);
-        let known = known.or(self.receipts.get(&key).map(|entry| &entry.command));
-        // P2: a burst of commands exceeds the sender's rate limit, and no liar can repeat a command's first delivery.
+        let key @ (sequence, _) = get_command_key(command);
+        let receipt = self.final_receipts.get(&sequence);
+        let known = receipt.map(|entry| &entry.command).or(self.pending.get(&key).map(|pending| &pending.command));
+        // P2: a burst of commands exceeds the sender's rate limit, and no liar can make up a command's first delivery.
         let is_exempt = is_bound && known.is_none();
         let is_authentic = known == Some(command)
-            || (is_exempt || context.admit_costly_operation(sender))
+            || command.get_actuator() == context.get_process()
+                && (is_exempt || context.admit_costly_operation(sender))
                 && LogEntry { command: command.clone(), receipt: None }.verify_origin(context.get_keys(), sender);
         if !is_authentic {
             return None;
         }
-        let own_receipt = self.receipts.get(&own_key).filter(|entry| entry.get_outcome() != Some(Outcome::Closed));
-        if let Some(entry) = own_receipt.or(self.receipts.get(&key)) {
-            let other_version = entry.get_outcome().filter(|_| entry.command != *command);
-            let sign_outcome = |outcome| LogEntry::sign_outcome(context.get_keys(), command.clone(), outcome);
-            let entry = other_version.map_or_else(|| entry.clone(), sign_outcome);
-            context.send_message([sender], &Message::Entry(entry));
+        if let Some(entry) = receipt {
+            match entry.get_outcome().filter(|_| entry.command != *command) {
+                Some(outcome) => _ = send_receipt(sender.into(), command.clone(), outcome, context),
+                None => context.send_message([sender], &Message::Entry(entry.clone())),
+            }
             return None;
         }
-        let is_closing = boot != context.endpoint.boot
-            || sequence <= self.closed_through
-            || command.body.spec.validate_value().is_err();
-        let pending =
-            PendingCommand { command: command.clone(), is_unconfirmed: is_closing, is_closing, bound_frame: None };
-        Some(self.pending.entry(key).or_insert(pending))
+        if self.pending.len() >= MAX_COMMAND_COUNT && !self.pending.contains_key(&key) {
+            self.pending.pop_first();
+        }
+        let pending = self.pending.entry(key).or_insert_with(|| PendingCommand::new(command.clone()));
+        pending.receivers.insert_process(sender);
+        Some(pending)
     }
 
     fn handle_delivery(&mut self, sender: Process, delivery: CommandDelivery, context: &mut Context) {
@@ -100,17 +82,15 @@ impl DiscreteActuator {
             // The delivery is late, or this clock is wrong.
             context.endpoint.clock.request_verification();
         }
-        if let Some(pending) =
-            self.admit_command(sender, &command, is_in_window, context).filter(|pending| !pending.is_closing)
-        {
-            if pending.bound_frame.is_none() {
-                context.endpoint.clock.request_check();
+        if let Some(pending) = self.admit_command(sender, &command, is_in_window, context) {
+            pending.receivers = ProcessSet::COMPUTERS | Process::GATEWAY;
+            if !pending.is_applied() {
+                pending.bind_version(command, frame, context);
+            } else if context.admit_costly_operation(sender) {
+                // The channels that bound it again, or its sender, have not got the receipt.
+                send_applied(ProcessSet::CHANNELS | sender, pending, context);
             }
-            // A binding holds for one version of the command, and so for that version's expiry.
-            if (Some(frame), command.body.expiry) > (pending.bound_frame, pending.command.body.expiry) {
-                (pending.bound_frame, pending.command) = (Some(frame), command);
-            }
-        } else if let Some(entry) = self.receipts.get(&(command.body.sequence, BootId(command.body.incarnation.0)))
+        } else if let Some(entry) = self.final_receipts.get(&command.body.sequence)
             && let Some(Outcome::Executed { .. }) = entry.get_outcome()
             // The late deliveries that queue up during a pause would overflow the recorder's ring.
             && is_in_window
@@ -119,63 +99,81 @@ impl DiscreteActuator {
         }
     }
 
-    fn handle_inquiry(&mut self, sender: Process, command: SignedCommand, close: bool, context: &mut Context) {
+    fn handle_inquiry(
+        &mut self,
+        sender: Process,
+        command: SignedCommand,
+        invalidation: Option<Invalidation>,
+        context: &mut Context,
+    ) {
+        // The gateway would invalidate the command, had it heard of the new memory.
+        let has_other_memory = self.device.get_memory_id().is_some_and(|id| id != get_command_key(&command).1);
+        context.endpoint.is_heartbeat_due |= sender == Process::GATEWAY && invalidation.is_none() && has_other_memory;
         let Some(pending) = self.admit_command(sender, &command, false, context) else { return };
+        pending.refresh_status();
         if sender != Process::GATEWAY {
-            let in_progress = pending.is_unconfirmed || pending.bound_frame.is_some();
-            context.send_message([sender], &Message::InquiryReply { sequence: command.body.sequence, in_progress });
-        } else if close {
-            // The gateway takes a closure only for the version about which it asked.
-            (pending.command, pending.is_closing, pending.bound_frame) = (command, true, None);
-            self.close_commands(context);
+            let reply =
+                Message::InquiryReply { sequence: command.body.sequence, in_progress: pending.is_in_progress() };
+            return context.send_message([sender], &reply);
         }
+        if let Some(invalidation) = invalidation {
+            pending.invalidate_version(command, invalidation);
+        }
+        send_applied(sender.into(), pending, context);
     }
 
-    /// Issues the closures that need no answer of the device.
-    fn close_commands(&mut self, context: &mut Context) {
-        while let Some((&key, _)) = self.pending.iter().find(|&(&(sequence, _), pending)| {
-            !pending.is_unconfirmed && (pending.is_closing || sequence <= self.closed_through)
-        }) {
-            context.record_note(Note::CommandClosed);
-            self.issue_receipt(key, Outcome::Closed, context);
+    /// Returns the receipt that `reply` gives to `pending`, unless that is `Applied`.
+    fn derive_outcome(&self, pending: &PendingCommand, reply: &DiscreteReply, context: &Context) -> Option<Outcome> {
+        let (sequence, memory_id) = get_command_key(&pending.command);
+        let forgotten = match reply.status {
+            ExecutionStatus::Executable | ExecutionStatus::InProgress | ExecutionStatus::Applied { .. } => return None,
+            ExecutionStatus::Executed { bound_frame, executed_frame } => {
+                return Some(Outcome::Executed { bound_frame, executed_frame });
+            }
+            ExecutionStatus::Failed => return Some(Outcome::Failed),
+            ExecutionStatus::Invalidated => return Some(Outcome::Closed),
+            ExecutionStatus::Evicted => Outcome::Evicted,
+            ExecutionStatus::Unknown => Outcome::Indeterminate,
+        };
+        // P2: the command can't execute any more. It has not, if this boot never passed it on and no other can have.
+        match pending.get_intent() {
+            _ if sequence <= self.actuated_through => Some(forgotten),
+            Intent::Invalidate(Invalidation { sole_boot }) if sole_boot == Some(context.endpoint.boot) => {
+                Some(Outcome::Closed)
+            }
+            // The gateway invalidates the command once it hears of the new memory.
+            Intent::Observe | Intent::Execute { .. } if reply.memory_id != memory_id && !pending.is_applied() => None,
+            _ => Some(forgotten),
         }
     }
 
     fn issue_receipt(&mut self, key: CommandKey, outcome: Outcome, context: &mut Context) {
-        let Some(pending) = self.pending.remove(&key) else { return };
-        let entry = LogEntry::sign_outcome(context.get_keys(), pending.command, outcome);
-        context.send_message(Process::COMPUTERS.into_iter().chain([Process::GATEWAY]), &Message::Entry(entry.clone()));
-        if entry.get_final_outcome().is_some() {
-            self.receipts.retain(|&(sequence, _), _| sequence != key.0);
+        let Some(PendingCommand { command, receivers, .. }) = self.pending.remove(&key) else { return };
+        if outcome == Outcome::Closed {
+            context.record_note(Note::CommandClosed);
         }
-        self.receipts.insert(key, entry);
-        let executed = matches!(outcome, Outcome::Executed { .. }).then_some(key);
-        let evicted = (self.receipts.len() > MAX_RECEIPTS).then(|| self.receipts.pop_first()).flatten();
-        let closed = executed.into_iter().chain(evicted.map(|(key, _)| key));
-        self.closed_through = closed.map(|(sequence, _)| sequence).fold(self.closed_through, Ord::max);
-    }
-
-    /// Takes the next step toward the actuation of the first command that is bound.
-    fn actuate_command(&mut self, context: &mut Context) {
-        for PendingCommand { command, is_unconfirmed, bound_frame: binding, .. } in self.pending.values_mut() {
-            let Some(bound_frame) = *binding else { continue };
-            let last_frame = command.body.expiry.min(bound_frame + EXECUTION_WINDOW_FRAMES);
-            // The channels' clocks may be slightly ahead.
-            if !(bound_frame - 1..=last_frame).contains(&context.get_frame()) {
-                *binding = None;
-                context.record_note(Note::IntentOverrun);
-                continue;
-            }
-            let check_end_ns = context.get_clock().get_check_end_ns().inspect(|&end_ns| context.wake_at(end_ns));
-            if let Some(fencing_token) = self.device.fetch_token(command.body.sequence, context)
-                && check_end_ns.is_none()
-                && context.wait_in_frame(bound_frame, 0)
-            {
-                *is_unconfirmed = true;
-                self.device.send_actuation(&command.body, (bound_frame, last_frame), fencing_token, context);
-            }
+        if !matches!(outcome, Outcome::Executed { .. } | Outcome::Failed) {
+            send_receipt(receivers, command, outcome, context);
             return;
         }
+        let entry = send_receipt(ProcessSet::COMPUTERS | Process::GATEWAY, command, outcome, context);
+        self.final_receipts.insert(key.0, entry);
+        if self.final_receipts.len() > MAX_COMMAND_COUNT {
+            self.final_receipts.pop_first();
+        }
+    }
+}
+
+fn send_receipt(receivers: ProcessSet, command: SignedCommand, outcome: Outcome, context: &mut Context) -> LogEntry {
+    let entry = LogEntry::sign_outcome(context.get_keys(), command, outcome);
+    let receivers = context.get_topology().iter_peers().filter(|&peer| receivers.has_any(peer));
+    context.send_message(receivers, &Message::Entry(entry.clone()));
+    entry
+}
+
+fn send_applied(receivers: ProcessSet, pending: &PendingCommand, context: &mut Context) {
+    if let Some(ExecutionStatus::Applied { bound_frame, executed_frame }) = pending.get_status() {
+        send_receipt(receivers, pending.command.clone(), Outcome::Applied { bound_frame, executed_frame }, context);
     }
 }
 
@@ -184,28 +182,33 @@ impl Machine for DiscreteActuator {
         let (is_gateway, is_controller) = (sender == Process::GATEWAY, Process::CONTROLLERS.contains(&sender));
         match message {
             Message::CommandDelivery(delivery) if is_controller => self.handle_delivery(sender, delivery, context),
-            Message::Inquiry { command, close } if is_gateway || is_controller => {
-                self.handle_inquiry(sender, command, close, context)
+            Message::Inquiry { command, invalidation } if is_gateway || is_controller => {
+                self.handle_inquiry(sender, command, invalidation, context)
             }
-            Message::MarkRequest { nonce, closure } if is_gateway => self.device.request_mark(nonce, closure, context),
+            Message::MarkRequest { nonce, raise } if is_gateway => self.device.request_mark(nonce, raise, context),
+            Message::DeviceMemoryRequest => {
+                let reply = self.device.get_memory_id().map(Message::DeviceMemory);
+                reply.iter().for_each(|reply| context.send_message([sender], reply));
+            }
             _ => {}
         }
     }
 
     fn handle_device_reply(&mut self, reply: DiscreteReply, context: &mut Context) {
-        context.endpoint.is_heartbeat_due |= !self.device.has_replied();
-        let Some(key) = self.device.handle_reply(reply, context) else { return };
-        let Some(pending) = self.pending.get_mut(&key).filter(|pending| pending.is_unconfirmed) else { return };
-        pending.is_unconfirmed = false;
-        match reply.status {
-            ExecutionStatus::Executed { bound_frame, executed_frame } => {
-                self.issue_receipt(key, Outcome::Executed { bound_frame, executed_frame }, context)
-            }
-            ExecutionStatus::Failed => self.issue_receipt(key, Outcome::Failed, context),
-            ExecutionStatus::Unknown => self.issue_receipt(key, Outcome::Indeterminate, context),
-            ExecutionStatus::NotExecuted | ExecutionStatus::InProgress => {}
+        if reply.id.boot != context.endpoint.boot.0 {
+            return;
         }
-        self.close_commands(context);
+        self.device.handle_reply(&reply, context);
+        let Some((&key, pending)) = self.pending.iter().find(|(_, pending)| pending.has_request(reply.id)) else {
+            return;
+        };
+        if let Some(outcome) = self.derive_outcome(pending, &reply, context) {
+            self.issue_receipt(key, outcome, context);
+        } else if let Some(pending) = self.pending.get_mut(&key).filter(|pending| !pending.is_applied()) {
+            pending.update_status(reply.status);
+            // The gateway asks if the final receipt is late, so an ordinary command costs it no further write.
+            send_applied(ProcessSet::COMPUTERS, pending, context);
+        }
     }
 
     fn poll(&mut self, context: &mut Context) {
@@ -213,31 +216,31 @@ impl Machine for DiscreteActuator {
         let jump_count = context.get_clock().get_jump_count();
         if std::mem::replace(&mut self.clock_jump_count, jump_count) != jump_count {
             for (&(sequence, _), pending) in &mut self.pending {
-                if pending.bound_frame.take().is_some() {
-                    let in_progress = pending.is_unconfirmed;
+                if pending.drop_binding() {
+                    let in_progress = pending.is_in_progress();
                     context.send_message(Process::CONTROLLERS, &Message::InquiryReply { sequence, in_progress });
                 }
             }
         }
-        if !self.device.poll_request(context) {
-            return;
-        }
-        let is_idle = !self.device.has_replied() || self.pending.values().all(|pending| pending.bound_frame.is_none());
-        if let Some((&(sequence, command_boot), _)) = self.pending.iter().find(|(_, pending)| pending.is_unconfirmed) {
-            self.device.send_query(sequence, command_boot, context);
-        } else if is_idle && self.device.is_registration_due(context.get_now_ns()) {
-            self.device.send_query(Sequence(0), context.endpoint.boot, context);
-        } else if context.get_clock().is_verified() {
-            self.actuate_command(context);
+        self.device.poll_query(context);
+        // Outcomes become durable in order, so a stalled disk is asked only about the first.
+        let first_applied = self.pending.iter().find(|(_, pending)| pending.is_applied()).map(|(&key, _)| key);
+        for (&key, pending) in &mut self.pending {
+            if (!pending.is_applied() || Some(key) == first_applied) && pending.poll_request(&mut self.device, context)
+            {
+                self.actuated_through = self.actuated_through.max(key.0);
+            }
         }
     }
 
-    /// The device must know a boot before a command names it, or it could not answer for that command later.
     fn is_ready(&self) -> bool {
-        self.device.has_replied()
+        self.device.get_memory_id().is_some()
     }
 
     fn create_report(&self, _frame: Frame) -> RoleReport {
-        RoleReport::DiscreteActuator { is_device_silent: self.device.is_silent() }
+        RoleReport::DiscreteActuator {
+            memory_id: self.device.get_memory_id(),
+            is_device_silent: self.device.is_silent(),
+        }
     }
 }

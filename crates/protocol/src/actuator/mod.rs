@@ -3,6 +3,7 @@
 
 mod device;
 mod discrete;
+mod pending;
 
 pub use discrete::DiscreteActuator;
 

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use gerrow_law::MemoryId;
 use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Role, Sequence};
 
+use crate::config::Tuning;
 use crate::context::Context;
-use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, Release, SignedCommand};
+use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, SettledBelow, SignedCommand};
 use crate::withdrawals::Withdrawals;
-use crate::{EXECUTION_WINDOW_FRAMES, MAX_EXPIRY_LEAD_FRAMES};
+use crate::{EXECUTION_WINDOW_FRAMES, RELEASE_DELAY_FRAMES};
 
 /// Leaves room for the receipts of closed commands between those in flight.
 const MAX_ENTRIES: usize = 8 * MAX_IN_FLIGHT_COMMANDS;
@@ -20,17 +22,20 @@ const MIN_OVERRUN_NS: i64 = FRAME_NS / 2;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct CommandQueue {
+    tuning: Tuning,
     /// The commands from `settled_below` on, with their receipts.
     entries: BTreeMap<Sequence, LogEntry>,
     /// No command below this can execute any more.
     settled_below: Sequence,
     /// The gateway's last statement that raised `settled_below`.
-    release: Option<Release>,
+    gateway_statement: Option<SettledBelow>,
     last_binding: Option<(Frame, Sequence)>,
-    /// The latest frame in which an actuator was asked for its boot.
-    boot_probe_frame: Option<Frame>,
-    /// The sequence number and expiry of the command that each peer last relayed, which it does while that is eligible.
-    peer_commands: [(Sequence, Frame); 3],
+    /// What each discrete actuator has last said about its device.
+    pub device_memories: BTreeMap<Process, MemoryId>,
+    /// The latest frame in which an actuator was asked for that.
+    memory_request_frame: Option<Frame>,
+    /// The sequence number and version of the command that each peer last relayed, which it does while that is eligible.
+    peer_commands: [(Sequence, u16); 3],
     /// The eligible command, and the frame after which the gateway is told that its receipt is overdue.
     awaited_receipt: Option<(Sequence, Frame)>,
     /// The latest setpoint on which the law failed. It is not computed again.
@@ -44,14 +49,30 @@ pub struct CommandQueue {
     pub withdrawals: Withdrawals,
 }
 
+/// Returns whether no version of `command` can execute in `frame` or later. The expiry of any version but the last doesn't
+/// prove that, since the gateway may have renewed it.
+fn is_past_deadline(command: &SignedCommand, frame: Frame) -> bool {
+    command.body.is_last_version && command.body.expiry + RELEASE_DELAY_FRAMES <= frame
+}
+
 impl CommandQueue {
-    pub fn handle_uplink(&mut self, sender: Process, command: SignedCommand, release: Release, context: &mut Context) {
+    pub fn new(tuning: Tuning) -> Self {
+        Self { tuning, ..Self::default() }
+    }
+
+    pub fn handle_uplink(
+        &mut self,
+        sender: Process,
+        command: SignedCommand,
+        statement: SettledBelow,
+        context: &mut Context,
+    ) {
         if sender == Process::GATEWAY && command.body.sequence < self.settled_below {
             self.send_highest_entry(context);
         }
-        if release.settled_below > self.settled_below && release.verify_tag(context.get_keys()) {
-            self.settle_below(release.settled_below);
-            self.release = Some(release);
+        if statement.sequence > self.settled_below && statement.verify_tag(context.get_keys()) {
+            self.settle_below(statement.sequence);
+            self.gateway_statement = Some(statement);
         }
         self.handle_entry(sender, LogEntry { command, receipt: None }, context);
     }
@@ -66,7 +87,7 @@ impl CommandQueue {
     pub fn handle_entry(&mut self, sender: Process, entry: LogEntry, context: &mut Context) {
         let (sequence, body) = (entry.get_sequence(), &entry.command.body);
         if let (Role::Channel(peer), None) = (sender.get_role(), entry.receipt) {
-            self.peer_commands[peer] = (sequence, body.expiry);
+            self.peer_commands[peer] = (sequence, body.version);
             // P5: a peer that restarted may have got a settled command from a liar, and its votes would match nobody's.
             if let Some(proof) = self.find_settling_entry(sequence) {
                 context.send_message([sender], &Message::Entry(proof.clone()));
@@ -82,7 +103,7 @@ impl CommandQueue {
                 context.record_note(Note::UplinkRelayed)
             }
             // It was eligible, so everything before it was settled.
-            Some(Outcome::Executed { .. }) => self.settle_below(sequence),
+            Some(Outcome::Executed { .. } | Outcome::Applied { .. }) => self.settle_below(sequence),
             _ => {}
         }
         self.entries.insert(sequence, entry);
@@ -94,7 +115,7 @@ impl CommandQueue {
     /// Returns the receipt of the command `sequence`, or that of a later execution, which settles it too.
     fn find_settling_entry(&self, sequence: Sequence) -> Option<&LogEntry> {
         self.entries.range(sequence..).map(|(_, entry)| entry).find(|entry| match entry.get_outcome() {
-            Some(Outcome::Executed { .. }) => true,
+            Some(Outcome::Executed { .. } | Outcome::Applied { .. }) => true,
             outcome => outcome.is_some() && entry.get_sequence() == sequence,
         })
     }
@@ -108,21 +129,33 @@ impl CommandQueue {
 
     /// Returns the receipt that shows the execution of the command's predecessor by `frame`.
     fn find_predecessor_execution(&self, command: &SignedCommand, frame: Frame) -> Option<&LogEntry> {
-        self.entries.get(&command.body.predecessor?).filter(
-            |entry| matches!(entry.get_outcome(), Some(Outcome::Executed { executed_frame, .. }) if executed_frame <= frame),
-        )
+        self.entries.get(&command.body.predecessor?).filter(|entry| {
+            entry.get_outcome().and_then(Outcome::get_executed_frame).is_some_and(|executed| executed <= frame)
+        })
     }
 
-    /// Returns whether no command before `command` can execute in `frame` or later. An expiry doesn't prove that, since
-    /// the gateway may have renewed the command.
+    /// Yields `command`, and then each predecessor for as long as `is_skipped` holds for it.
+    fn iter_skipped<'a>(
+        &'a self,
+        command: &'a SignedCommand,
+        is_skipped: impl Fn(&SignedCommand) -> bool,
+    ) -> impl Iterator<Item = &'a SignedCommand> {
+        std::iter::successors(Some(command), move |command| {
+            Some(&self.entries.get(&command.body.predecessor?)?.command).filter(|predecessor| is_skipped(predecessor))
+        })
+    }
+
+    /// Returns whether no command before `command` can execute in `frame` or later.
     fn is_released(&self, command: &SignedCommand, frame: Frame) -> bool {
-        command.body.predecessor < Some(self.settled_below) || self.find_predecessor_execution(command, frame).is_some()
+        command.body.predecessor < Some(self.settled_below)
+            || (command.body.get_release_frame()..=command.body.expiry).contains(&frame)
+            || self.find_predecessor_execution(command, frame).is_some()
     }
 
-    fn iter_open(&self, frame: Frame) -> impl DoubleEndedIterator<Item = &SignedCommand> {
-        let is_open = move |entry: &&LogEntry| {
-            entry.receipt.is_none() && (frame..=frame + MAX_EXPIRY_LEAD_FRAMES).contains(&entry.command.body.expiry)
-        };
+    pub fn iter_open(&self, frame: Frame) -> impl DoubleEndedIterator<Item = &SignedCommand> {
+        let valid_expiries = frame..=frame + self.tuning.get_max_expiry_lead_frames();
+        let is_open =
+            move |entry: &&LogEntry| entry.receipt.is_none() && valid_expiries.contains(&entry.command.body.expiry);
         self.entries.values().filter(is_open).map(|entry| &entry.command)
     }
 
@@ -140,7 +173,10 @@ impl CommandQueue {
     /// Returns the highest command that may be bound to `frame`. The caller checks whether it is withdrawn.
     pub fn find_eligible(&self, frame: Frame) -> Option<&SignedCommand> {
         self.iter_open(frame)
-            .rfind(|command| self.is_released(command, frame))
+            .rfind(|command| {
+                let mut commands = self.iter_skipped(command, |earlier| is_past_deadline(earlier, frame));
+                commands.any(|command| self.is_released(command, frame))
+            })
             .filter(|command| self.may_bind(command, frame))
     }
 
@@ -148,25 +184,28 @@ impl CommandQueue {
     /// surface only with its ancestors, so that setpoint's successor needs no receipt.
     pub fn find_setpoint(&self, frame: Frame, last_sequence: Sequence) -> Option<&SignedCommand> {
         let is_setpoint = |command: &SignedCommand| command.get_actuator() == Process::SURFACES;
-        // Nor does it wait for the release of expired or withdrawn setpoints, in which time a backlog's next ones would
+        // Nor does it wait until expired or withdrawn setpoints are settled, in which time a backlog's next ones would
         // expire too. No record carries a setpoint that is older than its parent's.
-        let find_expired_predecessor = |command: &&SignedCommand| {
-            let predecessor = &self.entries.get(&command.body.predecessor?)?.command;
-            let has_expired =
-                predecessor.body.is_last_version && predecessor.body.expiry < frame || self.is_withdrawn(predecessor);
-            (has_expired && is_setpoint(command) && is_setpoint(predecessor)).then_some(predecessor)
+        let is_dropped_setpoint = |earlier: &SignedCommand| {
+            let has_expired = earlier.body.is_last_version && earlier.body.expiry < frame;
+            is_setpoint(earlier) && (has_expired || self.is_withdrawn(earlier))
         };
-        let is_next = |command: &SignedCommand| {
-            self.is_released(command, frame) || is_setpoint(command) && command.body.predecessor == Some(last_sequence)
+        let is_next = |command: &&SignedCommand| {
+            let is_skipped = |earlier: &SignedCommand| {
+                is_past_deadline(earlier, frame) || is_setpoint(command) && is_dropped_setpoint(earlier)
+            };
+            self.iter_skipped(command, is_skipped).any(|link| {
+                self.is_released(link, frame) || is_setpoint(command) && link.body.predecessor == Some(last_sequence)
+            })
         };
         self.iter_open(frame)
-            .rfind(|&command| std::iter::successors(Some(command), find_expired_predecessor).any(is_next))
+            .rfind(is_next)
             .filter(|command| is_setpoint(command) && self.may_bind(command, frame) && !self.is_withdrawn(command))
     }
 
     /// Returns whether both peers, and so a healthy one, hold `command` as eligible.
     pub fn is_agreed(&self, command: &SignedCommand) -> bool {
-        self.peer_commands.iter().filter(|&&version| version == (command.body.sequence, command.body.expiry)).count()
+        self.peer_commands.iter().filter(|&&version| version == (command.body.sequence, command.body.version)).count()
             >= 2
     }
 
@@ -191,13 +230,12 @@ impl CommandQueue {
         let (sequence, actuator) = (command.body.sequence, command.get_actuator());
         // A withdrawn command is still reported as overdue, since a gateway with a stale journal goes on renewing it.
         if actuator != Process::SURFACES && !self.is_withdrawn(command) {
-            // P3: no other boot executes this version, so a ground round trip would follow its binding.
-            if context.endpoint.peer_boots[actuator.get_index()].is_none_or(|boot| boot.0 == command.body.incarnation.0)
-            {
+            // P3: no other memory executes this version, so a ground round trip would follow its binding.
+            if self.device_memories.get(&actuator).is_none_or(|memory_id| memory_id.0 == command.body.incarnation.0) {
                 self.announce_binding(frame, command.clone(), context);
-            } else if self.boot_probe_frame.replace(frame) != Some(frame) {
-                // This channel may have missed a restart.
-                context.send_message([actuator], &Message::ClockProbe { nonce: 0, boot: context.endpoint.boot });
+            } else if self.memory_request_frame.replace(frame) != Some(frame) {
+                // This channel may have missed a change.
+                context.send_message([actuator], &Message::DeviceMemoryRequest);
             }
         }
         self.report_overdue_receipt(sequence, context);
@@ -243,13 +281,15 @@ impl CommandQueue {
             context
                 .send_message(Process::CONTROLLERS.into_iter().chain([Process::GATEWAY]), &Message::Binding(binding));
         }
-        // F3: the peers get the command, and the release or the receipt that made it eligible.
+        // F3: the peers get the command, and the gateway's statement or the receipt that made it eligible.
         let is_needed =
-            |release: &Release| command.body.predecessor.is_some_and(|earlier| earlier < release.settled_below);
-        if let Some(release) = self.release.filter(is_needed) {
-            return context.send_message(Process::CHANNELS, &Message::Uplink { command, release });
+            |statement: &SettledBelow| command.body.predecessor.is_some_and(|earlier| earlier < statement.sequence);
+        if let Some(settled_below) = self.gateway_statement.filter(is_needed) {
+            return context.send_message(Process::CHANNELS, &Message::Uplink { command, settled_below });
         }
-        let receipt = self.find_predecessor_execution(&command, frame).cloned();
+        let receipt = self
+            .iter_skipped(&command, |earlier| is_past_deadline(earlier, frame))
+            .find_map(|link| self.find_predecessor_execution(link, frame).cloned());
         for entry in receipt.into_iter().chain([LogEntry { command, receipt: None }]) {
             context.send_message(Process::CHANNELS, &Message::Entry(entry));
         }

@@ -12,13 +12,14 @@
 
 use std::rc::Rc;
 
-use gerrow_law::{Law, LawError, Samples, Setpoints};
+use gerrow_law::{Law, LawError, RetainedState, Samples, SettingWords};
 use gerrow_record::{Digest, FRAME_NS, Frame, Sequence};
 use serde::{Deserialize, Serialize};
 
 use super::reset_guard::{self, MIN_OUTAGE_NS};
 use super::states::{Computed, StateCache};
 use crate::message::Command;
+use crate::tables::TableStore;
 
 /// A longer epoch outlasts two of the longest ground round trips, so an operator's setpoint executes in it.
 const MAX_RUN_FRAMES: u64 = 160;
@@ -49,19 +50,21 @@ pub struct LawRun {
     /// Whether the law was called for a descendant of the reset, and no further reset has been due.
     is_open: bool,
     /// The arguments from the reset to the latest call. Empty if some are unknown, or if the previous run did not fail.
-    steps: Vec<(Setpoints, Samples)>,
+    steps: Vec<(SettingWords, Samples)>,
+    /// What the first of `steps` started from.
+    retained: RetainedState,
     /// How the latest call failed.
     failure: Option<CallFailure>,
     /// How many runs in a row have ended with a failure, and the setpoints of the last failure.
     failed_run_count: u8,
-    failed_setpoints: Option<Setpoints>,
+    failed_setpoints: Option<SettingWords>,
     /// The reset is withheld before this frame.
     retry_frame: Frame,
 }
 
 impl LawRun {
-    /// Bounds the encoding: a step has three setpoints and three samples of 16 fields.
-    pub const MAX_BYTES: usize = (MAX_RUN_FRAMES as usize + 2) * 216;
+    /// Bounds the encoding: a step has 32 words of settings and three samples of 48.
+    pub const MAX_BYTES: usize = (MAX_RUN_FRAMES as usize + 2) * 720;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +77,8 @@ enum CallFailure {
 #[derive(Clone)]
 struct Replay {
     sequence: Sequence,
-    remaining_steps: std::vec::IntoIter<(Setpoints, Samples)>,
+    remaining_steps: std::vec::IntoIter<(SettingWords, Samples)>,
+    retained: RetainedState,
     state: Option<Vec<u8>>,
     /// `None` until it has ended.
     has_succeeded: Option<bool>,
@@ -91,11 +95,13 @@ pub struct LateFailures {
     /// The records of `run.steps`, as far as the law has returned them to this boot.
     digests: Vec<Digest>,
     /// The setpoints of the latest parent, and the last command that changed them.
-    parent_setpoints: Option<(Setpoints, Sequence)>,
+    parent_setpoints: Option<(SettingWords, Sequence)>,
     /// The latest complete run that failed with `run.failed_setpoints`.
-    failed_run: Option<(CallFailure, Vec<(Setpoints, Samples)>)>,
+    failed_run: Option<LawRun>,
     replay: Option<Replay>,
     withheld_frame: Option<Frame>,
+    /// What the latest reset started from.
+    pub(super) reset_retained: RetainedState,
 }
 
 impl LateFailures {
@@ -159,24 +165,27 @@ impl LateFailures {
             if let Some(index) = self.digests.iter().rposition(|&known| known == digest) {
                 break index + 1;
             }
-            let Some(ancestor) = states.get_computed(digest) else { return false };
-            ancestors.push(ancestor);
+            let Some(ancestor @ Computed { samples: Some(samples), .. }) = states.get_computed(digest) else {
+                return false;
+            };
+            ancestors.push((ancestor, samples));
             if ancestor.record.inputs.reset {
+                self.run.retained = self.reset_retained;
                 break 0;
             }
             digest = ancestor.record.parent;
         };
         self.digests.truncate(kept_count);
         self.run.steps.truncate(kept_count);
-        for Computed { digest, record, .. } in ancestors.into_iter().rev() {
+        for (Computed { digest, record, .. }, samples) in ancestors.into_iter().rev() {
             self.digests.push(*digest);
-            self.run.steps.push((record.setpoints, record.inputs.samples.clone()));
+            self.run.steps.push((record.setpoints, samples.clone()));
         }
         self.digests.len() as u64 <= MAX_RUN_FRAMES
     }
 
     /// Ends the run, since a reset on `parent_setpoints` is due in `frame`. Fails if that reset is withheld.
-    pub fn check_reset(&mut self, frame: Frame, parent_setpoints: (Setpoints, Sequence)) -> Result<(), LawError> {
+    pub fn check_reset(&mut self, frame: Frame, parent_setpoints: (SettingWords, Sequence)) -> Result<(), LawError> {
         // A hang and this process's restart may have followed the run's last call.
         self.expire_run(frame, 2 * MAX_RUN_FRAMES);
         self.parent_setpoints = Some(parent_setpoints);
@@ -194,7 +203,7 @@ impl LateFailures {
             }
         }
         if (has_ended || self.failed_run.is_none()) && !run.steps.is_empty() {
-            self.failed_run = run.failure.map(|failure| (failure, run.steps.clone()));
+            self.failed_run = run.failure.map(|_| run.clone());
         }
         if let Some(replay) = self.replay.as_mut().filter(|replay| replay.has_succeeded == Some(true))
             && std::mem::take(&mut replay.is_awaited)
@@ -230,12 +239,14 @@ impl LateFailures {
             return;
         }
         // The replay of an outage may end this process, and an operator's setpoint needs no proof.
-        let failed_run = self.failed_run.as_ref().filter(|run| run.0 == CallFailure::Error || command.is_rollback());
-        self.replay = failed_run.cloned().map(|(_, mut steps)| {
+        let failed_run =
+            self.failed_run.as_ref().filter(|run| run.failure == Some(CallFailure::Error) || command.is_rollback());
+        self.replay = failed_run.cloned().map(|LawRun { mut steps, retained, .. }| {
             steps.iter_mut().for_each(|(setpoints, _)| command.spec.apply_to(setpoints));
             Replay {
                 sequence: command.sequence,
                 remaining_steps: steps.into_iter(),
+                retained,
                 state: None,
                 has_succeeded: None,
                 is_awaited: true,
@@ -247,21 +258,23 @@ impl LateFailures {
     /// A run that ended with an outage is replayed only while the reset is withheld, so that it ends no flight.
     pub fn is_replay_due(&self, frame: Frame) -> bool {
         self.replay.as_ref().is_some_and(|replay| replay.has_succeeded.is_none() && replay.polled_frame != Some(frame))
-            && (self.withheld_frame == Some(frame) || matches!(self.failed_run, Some((CallFailure::Error, _))))
+            && (self.withheld_frame == Some(frame)
+                || matches!(self.failed_run, Some(LawRun { failure: Some(CallFailure::Error), .. })))
     }
 
     /// Computes the steps of the replay that fit in `frame`.
-    pub fn advance_replay(&mut self, frame: Frame, law: &dyn Law) {
+    pub fn advance_replay(&mut self, frame: Frame, law: &dyn Law, tables: &TableStore) {
         let Some(replay) = &mut self.replay else { return };
         replay.polled_frame = Some(frame);
         let mut total_cpu_time_ns = 0;
         for (setpoints, samples) in replay.remaining_steps.by_ref().take(MAX_REPLAY_STEPS_PER_FRAME) {
+            let settings = tables.resolve_settings(setpoints);
             let (result, duration_ns, cpu_time_ns) = measure_call(self.store.as_deref(), || {
                 let state = match replay.state.take() {
                     Some(state) => state,
-                    None => law.initialize_state(&law.get_description().safe_output, &setpoints)?,
+                    None => law.resume_state(&replay.retained, &settings)?,
                 };
-                law.compute_step(&state, &samples, &setpoints, replay.state.insert(Vec::new()))
+                law.compute_step(&state, &samples, &settings, replay.state.insert(Vec::new()))
             });
             total_cpu_time_ns += cpu_time_ns;
             // A law that polls a clock overruns with little CPU time on a loaded core.
@@ -315,17 +328,18 @@ mod tests {
             let mut failures = LateFailures::new(Rc::new(SteppingClocks { step_ns, read_count: Cell::new(0) }));
             let (law, sequence) = (create_law(Autopilot), Sequence(1));
             let sample =
-                law.get_description().sensor_fields.iter().map(|field| (field.min + field.max) / 2.0).collect();
-            let remaining_steps = vec![(Autopilot::INITIAL_SETPOINTS, [Some(sample), None, None])].into_iter();
+                law.get_description().sensor_fields.iter().map(|field| (field.min + field.max) as f32 / 2.0).collect();
+            let remaining_steps = vec![(Autopilot::INITIAL_SETPOINTS.into(), [Some(sample), None, None])].into_iter();
             failures.replay = Some(Replay {
                 sequence,
                 remaining_steps,
+                retained: <_>::default(),
                 state: None,
                 has_succeeded: None,
                 is_awaited: true,
                 polled_frame: None,
             });
-            failures.advance_replay(Frame(1), &*law);
+            failures.advance_replay(Frame(1), &*law, &TableStore::default());
             assert_eq!(failures.get_replay_result(sequence), Some(expected), "step_ns {step_ns:?}");
         }
     }
@@ -340,17 +354,22 @@ mod tests {
             ..LawRun::default()
         };
         let mut failures = LateFailures { run, ..LateFailures::default() };
-        assert!(failures.check_reset(Frame(MAX_RUN_FRAMES + 60), (Autopilot::INITIAL_SETPOINTS, Sequence(1))).is_err());
+        assert!(
+            failures
+                .check_reset(Frame(MAX_RUN_FRAMES + 60), (Autopilot::INITIAL_SETPOINTS.into(), Sequence(1)))
+                .is_err()
+        );
     }
 
     #[test]
     fn longest_run_fits_max_bytes_with_a_mailbox_s_header() {
         let samples = std::array::from_fn(|_| Some([0.0; gerrow_law::MAX_FIELD_COUNT].into_iter().collect()));
+        let settings = SettingWords::from_parts(u32::MAX, &[0.0; SettingWords::CAPACITY]);
         let run = LawRun {
             reset_frame: Some(Frame(u64::MAX)),
-            steps: vec![(Autopilot::INITIAL_SETPOINTS, samples); MAX_RUN_FRAMES as usize + 1],
+            steps: vec![(settings, samples); MAX_RUN_FRAMES as usize + 1],
             failure: Some(CallFailure::Outage),
-            failed_setpoints: Some(Autopilot::INITIAL_SETPOINTS),
+            failed_setpoints: Some(settings),
             retry_frame: Frame(u64::MAX),
             ..LawRun::default()
         };

@@ -20,22 +20,25 @@ mod commands;
 mod late_failures;
 mod parent;
 mod reset_guard;
+mod sample_history;
 mod samples;
 mod states;
+mod tables;
 mod transfer;
 
 use std::hash::{Hash, Hasher};
 
 use commands::CommandQueue;
-use gerrow_law::LawError;
-use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
+use gerrow_law::{LawError, Samples};
+use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Note, Process, Role};
 pub use late_failures::{LateFailures, LawRun, RunStore};
 use parent::{Parent, ParentTracker};
 pub use reset_guard::{FailureCounter, ResetFailure, ResetGuard};
-use samples::{FrozenSamples, SampleSet, SensorMask, create_mask, iter_sensors};
+use samples::{FrozenSamples, SampleSet, SensorMask, iter_sensors};
 use states::Computed;
+use tables::RecordedTables;
 
-use crate::config::{MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS};
+use crate::config::{MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS, Tuning};
 use crate::context::{Context, Machine};
 use crate::frame_sets::RecentFrames;
 use crate::lane_view::REDUNDANT_FRAMES;
@@ -51,7 +54,7 @@ const MAX_SAMPLE_WAIT_NS: i64 = FRAME_NS / 2;
 #[derive(Clone, Debug, Hash)]
 struct Attempt {
     parent: Parent,
-    inputs: FrameInputs,
+    inputs: FrameInputs<Samples>,
     /// `None` if the law gave no output.
     digest: Option<Digest>,
     sent_in_round: u8,
@@ -79,11 +82,16 @@ pub struct Channel {
     law_failed: bool,
     /// The latest epoch on whose reset the law has failed with the parent's setpoints.
     failed_epoch: Option<Epoch>,
+    recorded_tables: RecordedTables,
     pub reset_guard: ResetGuard,
     pub late_failures: LateFailures,
 }
 
 impl Channel {
+    pub fn new(tuning: Tuning) -> Self {
+        Self { commands: CommandQueue::new(tuning), ..Self::default() }
+    }
+
     /// Moves to the clock's frame, or to `message_frame` if that is about to begin.
     fn advance_frame(&mut self, message_frame: Frame, context: &mut Context) {
         let upcoming = Frame::from_time_ns(context.get_clock().get_frame_time_ns() + MAX_CLOCK_LEAD_NS);
@@ -114,10 +122,10 @@ impl Channel {
     fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
         let (lanes, frame) = (&self.parents.lanes, self.frame);
         let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
-        let parent = parent.and_then(|parent| self.parents.get_record(parent));
+        let parent = parent.and_then(|parent| Some((self.parents.get_record(parent)?, parent.digest)));
         let may_peers_differ = self.samples.has_recent_conflict()
             || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
-            || parent.is_some_and(|parent| held & create_mask(|sensor| parent.inputs.samples[sensor].is_none()) != 0);
+            || parent.is_some_and(|(record, _)| held & !record.inputs.samples.sensor_mask != 0);
         let mut message = None;
         for (step, peer) in [1, 2].map(|step| (step, (context.get_process().get_index() + step) % 3)) {
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
@@ -134,8 +142,8 @@ impl Channel {
             self.last_exchanges[peer] = (is_complete || repair_round > 0).then_some(repair_round);
             self.has_requested[peer] &= !is_reply;
             let message = message.get_or_insert_with(|| {
-                let (parent, samples) = (parent.cloned(), self.samples.held.clone());
-                Message::Exchange(Exchange { frame, parent, samples, is_request })
+                let parent = parent.map(|(record, digest)| record.create_derivation(digest));
+                Message::Exchange(Exchange { frame, parent, samples: self.samples.held.clone(), is_request })
             });
             // A peer that lacks something wakes for the background socket too.
             let class = if is_request { TrafficClass::Prompt } else { TrafficClass::Background };
@@ -159,7 +167,8 @@ impl Channel {
             command.body.sequence > last_sequence && self.commands.failed_setpoint != Some(command.body.sequence);
         // A law that has recovered by itself keeps the operator's setpoint.
         let is_needed = parent.needs_reset || !command.body.is_rollback();
-        (is_new && is_needed && command.body.incarnation.to_epoch() == parent.epoch).then_some(command)
+        let has_rows = self.parents.states.tables.has_tables(command.body.spec.get_table_digest());
+        (is_new && is_needed && has_rows && command.body.incarnation.to_epoch() == parent.epoch).then_some(command)
     }
 
     /// Asks for attestations while only they can settle a conflict, and returns the sensors of those that are overdue. A
@@ -210,7 +219,14 @@ impl Channel {
     }
 
     /// Votes for the record of `parent` and `inputs`, once in each repair round.
-    fn cast_vote(&mut self, parent: Parent, inputs: &FrameInputs, repair_round: u8, note: Note, context: &mut Context) {
+    fn cast_vote(
+        &mut self,
+        parent: Parent,
+        inputs: &FrameInputs<Samples>,
+        repair_round: u8,
+        note: Note,
+        context: &mut Context,
+    ) {
         if let Some(rollback) = inputs.command.as_ref().filter(|_| has_rollback(inputs)) {
             // P2: an earlier failure may have had another cause than the setpoint, such as its samples.
             let plain = FrameInputs { command: None, ..inputs.clone() };
@@ -263,11 +279,21 @@ impl Channel {
     }
 
     /// Records the vote and returns its digest. `note` is recorded if it is not the frame's first.
-    fn run_law(&mut self, parent: Parent, inputs: FrameInputs, note: Note, context: &mut Context) -> Option<Digest> {
+    fn run_law(
+        &mut self,
+        parent: Parent,
+        inputs: FrameInputs<Samples>,
+        note: Note,
+        context: &mut Context,
+    ) -> Option<Digest> {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
         let is_plain_reset = inputs.reset && inputs.command.is_none();
         let base = self.parents.get_base(parent)?;
-        let law = &*context.endpoint.law;
+        let (law, parent_retained) = (&*context.endpoint.law, base.get_retained());
+        let lost_table_mask = base.get_lost_table_mask();
+        if inputs.reset {
+            self.late_failures.reset_retained = parent_retained;
+        }
         let compute_record = |inputs, buffer| base.compute_record(law, frame, inputs, buffer);
         let result = if is_plain_reset {
             let arguments = (base.get_setpoints(law), inputs.samples.clone());
@@ -291,18 +317,17 @@ impl Channel {
             self.failed_epoch = is_plain_reset.then_some(parent.epoch).or(self.failed_epoch);
         }
         let computed = result.ok()?;
-        let Computed { digest, ref record, ref state } = computed;
-        let FrameInputs { ref samples, ref command, reset } = record.inputs;
-        if self.frozen_samples.observe_record(record) && reset {
+        let Computed { digest, ref record, ref state, ref samples } = computed;
+        let (reset, samples) = (record.inputs.reset, samples.as_ref()?);
+        if self.frozen_samples.observe_record(record.sensor_flags, samples) && reset {
             return None;
         }
         if !reset {
             self.reset_guard.clear_failures();
         }
         let round = self.attempts.iter().filter(|attempt| attempt.digest.is_some()).count() as u8;
-        let spec = command.as_ref().map(|command| command.body.spec.clone());
-        let (inputs, output) = (Inputs { samples: samples.clone(), command: spec, reset }, record.output.clone());
-        context.record_event(Event::Vote { frame, round, digest, parent: record.parent, inputs, output });
+        self.recorded_tables.record_tables(record, &self.parents.states.tables, context);
+        context.record_event(record.describe_vote(digest, round, samples.clone(), (parent_retained, lost_table_mask)));
         if reset || round > 0 {
             context.record_note(if reset { Note::ResetVote } else { note });
         }
@@ -310,7 +335,7 @@ impl Channel {
             let (output, setpoints, state) = (record.output.clone(), record.setpoints, state.clone());
             context.record_event(Event::Checkpoint { frame, digest, output, setpoints, state });
         }
-        if let Some(command) = command {
+        if let Some(command) = &record.inputs.command {
             self.commands.announce_binding(frame, (**command).clone(), context);
         }
         if record.is_ordinary {
@@ -327,7 +352,9 @@ impl Channel {
         let Some(last_sequence) = failures.find_failing_sequence() else { return };
         let command = self.commands.find_setpoint(frame, last_sequence).map(|command| &command.body);
         if let Some(command) = command.filter(|command| {
-            command.sequence > last_sequence && self.commands.failed_setpoint != Some(command.sequence)
+            command.sequence > last_sequence
+                && self.parents.states.tables.has_tables(command.spec.get_table_digest())
+                && self.commands.failed_setpoint != Some(command.sequence)
         }) {
             failures.observe_setpoint(frame, command);
             if command.is_rollback() && failures.get_replay_result(command.sequence) == Some(false) {
@@ -335,12 +362,12 @@ impl Channel {
             }
         }
         if failures.is_replay_due(frame) && context.wait_in_frame(frame, FRAME_NS / 2) {
-            failures.advance_replay(frame, &*context.endpoint.law);
+            failures.advance_replay(frame, &*context.endpoint.law, &self.parents.states.tables);
         }
     }
 }
 
-fn has_rollback(inputs: &FrameInputs) -> bool {
+fn has_rollback(inputs: &FrameInputs<Samples>) -> bool {
     inputs.command.as_ref().is_some_and(|command| command.body.is_rollback())
 }
 
@@ -358,6 +385,7 @@ impl Machine for Channel {
                 self.advance_frame(sample.frame, context);
                 let is_usable =
                     context.get_clock().get_frame_time_ns() < self.frame.get_start_ns() + MAX_SAMPLE_WAIT_NS;
+                self.parents.handle_sample((sensor, context.get_process().get_index()), &sample, context);
                 self.samples.add_direct_sample(sensor, sample, is_usable);
                 if context.sender_lead_ns >= -MAX_HOP_DELAY_NS.max(context.get_clock().get_round_trip_ns()) {
                     self.samples.mark_timely(sensor);
@@ -365,6 +393,9 @@ impl Machine for Channel {
             }
             (Role::Channel(peer), Message::Exchange(Exchange { frame, parent, samples, is_request })) => {
                 self.advance_frame(frame, context);
+                for (sensor, sample) in samples.iter().enumerate() {
+                    sample.iter().for_each(|sample| self.parents.handle_sample((sensor, peer), sample, context));
+                }
                 // P4: a peer whose clock is ahead may hold a sample that preceded the frame.
                 if frame == self.frame && !context.is_sender_ahead() {
                     self.samples.add_peer_samples(peer, samples, context.get_keys());
@@ -372,7 +403,7 @@ impl Machine for Channel {
                         (self.has_requested[peer], self.request_frames[peer]) = (true, frame);
                     }
                 }
-                if let Some(parent) = &parent {
+                if let Some(parent) = parent {
                     self.parents.handle_peer_parent(peer, frame, parent, context);
                 }
             }
@@ -388,12 +419,16 @@ impl Machine for Channel {
                 self.parents.handle_status(sender, status, context);
                 self.advance_frame(frame, context);
             }
-            (Role::Gateway | Role::Channel(_), Message::Uplink { command, release }) => {
-                self.commands.handle_uplink(sender, command, release, context)
+            (Role::Gateway | Role::Channel(_), Message::Uplink { command, settled_below }) => {
+                self.commands.handle_uplink(sender, command, settled_below, context)
             }
             (Role::Gateway, Message::Withdrawal(sequences)) => self.commands.withdrawals.insert_sequences(sequences),
             (Role::Gateway, Message::HeadRequest { .. }) => self.commands.send_highest_entry(context),
+            (Role::DiscreteActuator, Message::DeviceMemory(memory_id)) => {
+                self.commands.device_memories.insert(sender, memory_id);
+            }
             (Role::Sensor(_), _) => {}
+            (_, Message::Table(message)) => self.handle_table_message(sender, message, context),
             (_, Message::Entry(entry)) => self.commands.handle_entry(sender, entry, context),
             _ => {}
         }
@@ -403,9 +438,11 @@ impl Machine for Channel {
         self.commands.report_setpoint_binding(context);
         self.advance_frame(self.frame, context);
         let (frame, held) = (self.frame, self.samples.get_held_mask());
+        self.poll_tables(context);
         let parent = self.parents.find_parent(frame, context);
-        let parent_samples = parent.and_then(|parent| Some(&self.parents.get_record(parent)?.inputs.samples));
-        let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
+        let parent_sensors =
+            parent.and_then(|parent| Some(self.parents.get_record(parent)?.inputs.samples.sensor_mask));
+        let is_complete = held != 0 && self.samples.get_expected_mask(parent_sensors) & !held == 0;
         let repair_round = self.parents.lanes.get_repair_round(frame);
         if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {
             context.send_message(iter_sensors(!held), &Message::SampleRequest);
@@ -413,7 +450,7 @@ impl Machine for Channel {
         let is_chosen = self.parents.lanes.is_chosen(frame);
         // P1: the rounds depend on `Tuning`, and may be over before a healthy sensor's sample comes.
         let is_waiting = !is_chosen
-            && self.samples.get_readmitted_mask(parent_samples) & !held != 0
+            && self.samples.get_readmitted_mask(parent_sensors) & !held != 0
             && !context.wait_in_frame(frame, MAX_SAMPLE_WAIT_NS);
         // The first round only asks, since a vote without the answer would compete with the vote that follows it.
         let min_count = if repair_round > 0 || self.samples.count_live_sensors() == 1 { 1 } else { 2 };
@@ -422,7 +459,9 @@ impl Machine for Channel {
         let is_request =
             held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
         self.send_exchange(parent, is_complete, is_request, context);
-        if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && !is_waiting && has_enough(&self.timer)) {
+        if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && !is_waiting && has_enough(&self.timer))
+            && self.has_tables(parent, context)
+        {
             self.cast_votes(parent, context);
         }
         self.replay_failed_run(context);

@@ -4,13 +4,13 @@
 //! lanes announce any other outcome, and a channel that has reason to doubt asks them. A wrong assumption costs a vote
 //! and never a wrong output.
 
-use gerrow_record::{Digest, Epoch, Frame, Note, Process};
+use gerrow_record::{Digest, Epoch, FRAME_NS, Frame, Note, Process};
 
 use super::states::{Base, Computed, MAX_PARENT_AGE_FRAMES, StateCache};
 use super::transfer::Transfer;
 use crate::context::Context;
 use crate::lane_view::LaneView;
-use crate::message::{FrameRecord, Lock, Message, StateChunk, Status};
+use crate::message::{Derivation, FrameRecord, Lock, Message, Sample, StateChunk, Status};
 use crate::rounds::LeakyBucket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,8 +27,8 @@ pub struct ParentTracker {
     pub states: StateCache,
     /// This channel's ordinary vote in the current frame and the one before.
     own_votes: [Option<(Frame, Digest)>; 2],
-    /// The frame of each peer's latest exchange and the parent that it named; `None` if that could not be recomputed.
-    peer_parents: [Option<(Frame, Option<Digest>)>; 3],
+    /// The frame of each peer's latest exchange and the parent that it named.
+    peer_parents: [Option<(Frame, Digest)>; 3],
     peer_parent_frame: Frame,
     transfer: Option<Box<Transfer>>,
     /// The frame of the latest status request.
@@ -46,21 +46,39 @@ impl ParentTracker {
         self.lanes.update_status(sender, status, context.get_frame());
         if let Some(Lock::Chosen(lock)) = self.lanes.get_lock()
             && self.states.get_computed(lock.digest).is_none()
-            && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, &*context.endpoint.law).is_some()
         {
-            context.record_note(Note::ParentRecomputed);
+            self.states.insert_pending(StateCache::LANES_SOURCE, lock.record.create_derivation(lock.digest));
+            self.recompute_pending(context);
         }
     }
 
-    pub fn handle_peer_parent(&mut self, peer: usize, frame: Frame, parent: &FrameRecord, context: &mut Context) {
+    pub fn handle_peer_parent(&mut self, peer: usize, frame: Frame, parent: Derivation, context: &mut Context) {
         let is_recent = parent.frame < frame
             && (context.get_frame() - MAX_PARENT_AGE_FRAMES..=context.get_frame()).contains(&parent.frame);
-        let mut digest = self.states.find_digest(parent);
-        if digest.is_none() && is_recent && context.admit_costly_operation(Process::CHANNELS[peer]) {
-            digest = self.states.learn_record(peer, parent, &*context.endpoint.law);
-            digest.inspect(|_| context.record_note(Note::ParentRecomputed));
+        (self.peer_parents[peer], self.peer_parent_frame) = (Some((frame, parent.digest)), parent.frame);
+        if self.states.get_computed(parent.digest).is_none()
+            && is_recent
+            && context.admit_costly_operation(Process::CHANNELS[peer])
+        {
+            self.states.insert_pending(peer, parent);
+            self.recompute_pending(context);
         }
-        (self.peer_parents[peer], self.peer_parent_frame) = (Some((frame, digest)), parent.frame);
+    }
+
+    /// Keeps what `channel` has from `sensor`, since a record for which this channel has not voted may use it.
+    pub fn handle_sample(&mut self, (sensor, channel): (usize, usize), sample: &Sample, context: &mut Context) {
+        if (context.get_frame() - MAX_PARENT_AGE_FRAMES..=context.get_frame() + 1).contains(&sample.frame)
+            && self.states.samples.insert_sample(sample.frame, (sensor, channel), &sample.values)
+            && self.states.has_pending(sample.frame)
+        {
+            self.recompute_pending(context);
+        }
+    }
+
+    fn recompute_pending(&mut self, context: &mut Context) {
+        if self.states.recompute_pending(&*context.endpoint.law) {
+            context.record_note(Note::ParentRecomputed);
+        }
     }
 
     pub fn handle_chunk(&mut self, peer: usize, chunk: &StateChunk, context: &mut Context) {
@@ -75,9 +93,9 @@ impl ParentTracker {
     pub fn get_base(&self, parent: Parent) -> Option<Base<'_>> {
         match self.lanes.get_lock() {
             Some(&Lock::Reported(epoch, summary)) if parent.needs_reset => {
-                Some(Base { epoch, summary, continued: None })
+                Some(Base { epoch, summary, continued: None, tables: &self.states.tables })
             }
-            _ => self.states.get_computed(parent.digest).map(Base::continue_from),
+            _ => self.states.get_computed(parent.digest).map(|parent| Base::continue_from(parent, &self.states.tables)),
         }
     }
 
@@ -141,8 +159,7 @@ impl ParentTracker {
     /// A peer's exchange may be read a frame late, and is then compared with the vote's own parent.
     fn is_contradicted(&self, vote: &Computed, frame: Frame) -> bool {
         self.peer_parents.iter().flatten().any(|&(peer_frame, digest)| {
-            peer_frame == frame && digest != Some(vote.digest)
-                || peer_frame + 1 == frame && digest != Some(vote.record.parent)
+            peer_frame == frame && digest != vote.digest || peer_frame + 1 == frame && digest != vote.record.parent
         })
     }
 
@@ -154,6 +171,10 @@ impl ParentTracker {
             self.transfer = None;
             return;
         };
+        // Its samples may still be on their way.
+        if self.states.get_computed(missing.parent).is_some() && !context.wait_in_frame(missing.frame, FRAME_NS / 2) {
+            return;
+        }
         // The frames chosen during a transfer are recomputed afterwards, so a newer one doesn't restart it.
         self.transfer.take_if(|transfer| !is_recent(&transfer.record));
         self.transfer.get_or_insert_with(|| Box::new(Transfer::new(missing.clone()))).request_chunks(context);

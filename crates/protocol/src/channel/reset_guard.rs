@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use gerrow_law::{LawError, Samples, Setpoints};
+use gerrow_law::{LawError, Samples, SettingWords};
 use gerrow_record::{FRAME_NS, Frame};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub trait FailureCounter {
 /// A reset without a command from which the law did not return in time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResetFailure {
-    setpoints: Setpoints,
+    setpoints: SettingWords,
     samples: Samples,
     cause: FailureCause,
     /// A crash, or a call that took [`MIN_OUTAGE_NS`].
@@ -64,7 +64,7 @@ impl ResetGuard {
     pub fn call_law<T>(
         &self,
         (frame, channel_index): (Frame, usize),
-        (setpoints, samples): (Setpoints, Samples),
+        (setpoints, samples): (SettingWords, Samples),
         compute_reset: impl FnOnce() -> Result<T, LawError>,
     ) -> Result<T, LawError> {
         let Some(counter) = &self.0 else { return compute_reset() };
@@ -138,6 +138,8 @@ mod tests {
     use std::cell::{Cell, RefCell};
     use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+    use gerrow_law::Setpoints;
+
     use super::*;
 
     const SETPOINTS: Setpoints = Setpoints { altitude_m: 1.0, heading_deg: 2.0, airspeed_m_s: 3.0 };
@@ -198,7 +200,9 @@ mod tests {
     ) -> Vec<u64> {
         let guard = ResetGuard(Some(counter.clone()));
         let call_law = |frame| {
-            guard.call_law((Frame(frame), channel_index), (setpoints, create_samples(frame)), || counter.run_law(cause))
+            guard.call_law((Frame(frame), channel_index), (setpoints.into(), create_samples(frame)), || {
+                counter.run_law(cause)
+            })
         };
         frames.filter(|&frame| !matches!(catch_unwind(AssertUnwindSafe(|| call_law(frame))), Ok(Err(_)))).collect()
     }
@@ -230,10 +234,11 @@ mod tests {
     fn p5_resets_stop_if_the_supervisor_ends_only_some_of_the_long_calls() {
         let counter = Rc::new(TestCounter::default());
         list_call_frames(&counter, (0, SETPOINTS), Some(FailureCause::Crash), 1..2);
-        let result = ResetGuard(Some(counter.clone())).call_law((Frame(2), 0), (SETPOINTS, create_samples(2)), || {
-            counter.clocks_ns.set((12 * FRAME_NS, 0));
-            Ok(())
-        });
+        let result =
+            ResetGuard(Some(counter.clone())).call_law((Frame(2), 0), (SETPOINTS.into(), create_samples(2)), || {
+                counter.clocks_ns.set((12 * FRAME_NS, 0));
+                Ok(())
+            });
         assert!(result.is_ok());
         assert_eq!(list_call_frames(&counter, (0, SETPOINTS), Some(FailureCause::Crash), 3..500), [450]);
     }

@@ -5,7 +5,7 @@ use gerrow_record::{Frame, Process};
 
 use crate::keys::KeyRing;
 use crate::lane_view::REDUNDANT_FRAMES;
-use crate::message::{FrameRecord, Sample};
+use crate::message::Sample;
 
 /// Longer than a queue in the network lasts.
 const LATE_SENSOR_FRAMES: u64 = 25;
@@ -29,10 +29,10 @@ pub fn iter_sensors(mask: SensorMask) -> impl Iterator<Item = Process> {
 pub struct FrozenSamples([Option<Box<Values>>; 3]);
 
 impl FrozenSamples {
-    /// Returns whether `record` uses only samples that an earlier record has flagged.
-    pub fn observe_record(&mut self, record: &FrameRecord) -> bool {
-        let SensorFlags { used, frozen, .. } = record.sensor_flags;
-        for (sensor, (stored, sample)) in self.0.iter_mut().zip(&record.inputs.samples).enumerate() {
+    /// Returns whether a record uses only samples that an earlier record has flagged.
+    pub fn observe_record(&mut self, flags: SensorFlags, samples: &Samples) -> bool {
+        let SensorFlags { used, frozen, .. } = flags;
+        for (sensor, (stored, sample)) in self.0.iter_mut().zip(samples).enumerate() {
             if (used | frozen) & 1 << sensor != 0 && sample.is_some() && stored.as_deref() != sample.as_ref() {
                 *stored = sample.as_ref().filter(|_| frozen & 1 << sensor != 0).cloned().map(Box::new);
             }
@@ -131,21 +131,20 @@ impl SampleSet {
 
     /// Returns the sensors that are worth waiting for: those that were on time in the last frame, and those that the parent used.
     /// P1: every channel hears each sensor directly, so no peer can talk it out of waiting.
-    pub fn get_expected_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
-        self.get_readmitted_mask(parent_samples)
+    pub fn get_expected_mask(&self, parent_sensors: Option<SensorMask>) -> SensorMask {
+        self.get_readmitted_mask(parent_sensors)
             | create_mask(|sensor| {
-                self.frame <= self.last_timely[sensor] + 1
-                    || parent_samples.is_none_or(|samples| samples[sensor].is_some())
+                self.frame <= self.last_timely[sensor] + 1 || parent_sensors.is_none_or(|mask| mask & 1 << sensor != 0)
             })
     }
 
     /// Returns the sensors that the parent left out although their samples come early enough. P1: all channels wait for
     /// those in the same periodic frame, so that none stays left out.
-    pub fn get_readmitted_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
+    pub fn get_readmitted_mask(&self, parent_sensors: Option<SensorMask>) -> SensorMask {
         create_mask(|sensor| {
             self.frame.0.is_multiple_of(REDUNDANT_FRAMES)
                 && (self.frame - 2..self.frame).contains(&self.last_usable[sensor])
-                && parent_samples.is_some_and(|samples| samples[sensor].is_none())
+                && parent_sensors.is_some_and(|mask| mask & 1 << sensor == 0)
         })
     }
 

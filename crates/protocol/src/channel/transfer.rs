@@ -64,7 +64,12 @@ impl Transfer {
         }
         let state = std::mem::take(assembly).state;
         let is_intact = hash_bytes(&state) == self.record.state_digest;
-        is_intact.then(|| Computed { digest: self.record.compute_digest(), record: self.record.clone(), state })
+        is_intact.then(|| Computed {
+            digest: self.record.compute_digest(),
+            record: self.record.clone(),
+            state,
+            samples: None,
+        })
     }
 }
 

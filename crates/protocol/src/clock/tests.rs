@@ -297,6 +297,19 @@ fn clock_on_a_path_with_a_constant_delay_ends_within_a_millisecond() {
 }
 
 #[test]
+fn p4_replies_that_always_wait_for_a_core_do_not_move_a_correct_clock() {
+    let mut clock = create_unset_clock(Process::SURFACES);
+    for delay_ms in [24, 12, 17, 31, 11, 15, 27, 19, 12, 22].repeat(5) {
+        let nonce = wait_for_probe(&mut clock);
+        let reading_ns = clock.get_now_ns() + MILLISECOND_NS / 2;
+        reply_after(&mut clock, delay_ms * MILLISECOND_NS, nonce, reading_ns);
+        _ = clock.poll_round(&mut Outbox::default());
+        assert_eq!(clock.offset_ns, 0);
+    }
+    assert!(clock.is_synchronized());
+}
+
+#[test]
 fn sensor_is_suspect_when_a_hint_comes_while_its_round_keeps_failing() {
     for (process, has_hint, expected) in
         [(Process::SENSORS[0], true, false), (Process::SENSORS[0], false, true), (Process::CARGO, true, true)]

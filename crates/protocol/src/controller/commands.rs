@@ -24,6 +24,8 @@ enum Stage {
     /// The actuator has been asked whether it has the command.
     Asking,
     Delivering,
+    /// Its effect has occurred, and only the final receipt is missing.
+    Applied,
 }
 
 /// A bound command without a receipt.
@@ -47,17 +49,23 @@ impl CommandDispatcher {
     pub fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         match (sender.get_role(), message) {
             (Role::Channel(channel), Message::Binding(binding)) => self.handle_binding(channel, binding, context),
-            (Role::Surfaces | Role::DiscreteActuator, Message::Entry(entry)) => {
-                self.log_entry(ChainEntry::Signed(entry), true, context)
-            }
+            (Role::Surfaces | Role::DiscreteActuator, Message::Entry(entry)) => match entry.get_outcome() {
+                Some(Outcome::Applied { .. }) => {
+                    self.open.entry(entry.get_sequence()).and_modify(|open| {
+                        (open.stage, open.timer_ns) = (Stage::Applied, context.get_now_ns() + INQUIRY_INTERVAL_NS)
+                    });
+                }
+                _ => self.log_entry(ChainEntry::Signed(entry), true, context),
+            },
             (Role::Gateway, Message::Records(entries)) => {
-                let rejections = entries.iter().filter(|entry| is_sealed_rejection(entry));
-                let marks = Vec::from_iter(rejections.map(|entry| entry.to_record().compute_mark()));
+                let verdicts =
+                    entries.iter().map(ChainEntry::to_record).filter(|record| record.get_verdict().is_some());
+                let marks = Vec::from_iter(verdicts.map(|record| record.compute_mark()));
                 (*entries).into_iter().for_each(|entry| self.log_entry(entry, false, context));
                 self.log.confirm_records(marks, context.outbox);
             }
             (Role::DiscreteActuator, Message::InquiryReply { sequence, in_progress }) => {
-                let Some(open) = self.open.get_mut(&sequence).filter(|open| !open.is_window_over(context)) else {
+                let Some(open) = self.open.get_mut(&sequence).filter(|open| !open.is_delivery_over(context)) else {
                     return;
                 };
                 match (open.stage, in_progress) {
@@ -119,6 +127,10 @@ impl CommandDispatcher {
         let timer_ns = compute_takeover_ns(context);
         let first = BoundCommand { delivery: delivery.clone(), stage: Stage::StandingBy, timer_ns };
         let open = self.open.entry(delivery.command.body.sequence).or_insert(first);
+        // P2: a takeover ends with its window, since its cause may be over when the channels bind the command again.
+        if open.stage != Stage::Applied && delivery.frame > open.delivery.frame && open.is_delivery_over(context) {
+            (open.stage, open.timer_ns) = (Stage::StandingBy, timer_ns);
+        }
         if delivery.frame >= open.delivery.frame {
             // The slow inquiries after a window may have put the timer far ahead.
             (open.delivery, open.timer_ns) = (delivery, open.timer_ns.min(timer_ns));
@@ -129,7 +141,7 @@ impl CommandDispatcher {
         let (frame, now_ns) = (context.get_frame(), context.get_now_ns());
         self.open.retain(|_, open| frame <= open.delivery.command.body.expiry + INQUIRY_FRAMES_AFTER_EXPIRY);
         for open in self.open.values_mut() {
-            if is_active && open.stage != Stage::Delivering {
+            if is_active && matches!(open.stage, Stage::StandingBy | Stage::Asking) {
                 (open.stage, open.timer_ns) = (Stage::Delivering, now_ns);
             }
             if now_ns >= open.timer_ns {
@@ -142,17 +154,19 @@ impl CommandDispatcher {
 }
 
 impl BoundCommand {
-    fn is_window_over(&self, context: &Context) -> bool {
-        context.get_frame() > (self.delivery.frame + EXECUTION_WINDOW_FRAMES).min(self.delivery.command.body.expiry)
+    fn is_delivery_over(&self, context: &Context) -> bool {
+        self.stage == Stage::Applied
+            || context.get_frame()
+                > (self.delivery.frame + EXECUTION_WINDOW_FRAMES).min(self.delivery.command.body.expiry)
     }
 
     /// Asks or delivers, and returns the time of the next step.
     fn take_step(&mut self, context: &mut Context) -> i64 {
         let CommandDelivery { frame, command, .. } = &self.delivery;
-        let (actuator, is_window_over) = (command.get_actuator(), self.is_window_over(context));
-        if is_window_over || self.stage == Stage::StandingBy {
-            context.send_message([actuator], &Message::Inquiry { command: command.clone(), close: false });
-            if is_window_over {
+        let (actuator, is_delivery_over) = (command.get_actuator(), self.is_delivery_over(context));
+        if is_delivery_over || self.stage == Stage::StandingBy {
+            context.send_message([actuator], &Message::Inquiry { command: command.clone(), invalidation: None });
+            if is_delivery_over {
                 return context.get_now_ns() + INQUIRY_INTERVAL_NS;
             }
             self.stage = Stage::Asking;
@@ -165,10 +179,6 @@ impl BoundCommand {
         }
         compute_takeover_ns(context)
     }
-}
-
-fn is_sealed_rejection(entry: &ChainEntry) -> bool {
-    matches!(entry, ChainEntry::Sealed { record, outcome: None | Some(Outcome::Rejected { .. }), .. } if record.get_spec().is_some())
 }
 
 /// Returns the time by which a delivery, an fsync and the receipt normally complete.

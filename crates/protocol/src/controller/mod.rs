@@ -18,6 +18,7 @@ use crate::context::{Context, Machine};
 use crate::lane_view::{LaneView, REDUNDANT_FRAMES};
 use crate::message::{Delivery, Lock, Message, RoleReport, Status};
 use crate::node::LogReply;
+use crate::tables::TableStore;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Controller {
@@ -37,6 +38,7 @@ pub struct Controller {
     /// The latest frame in which a lane asked for repair.
     repair_frame: Frame,
     commands: CommandDispatcher,
+    tables: TableStore,
 }
 
 impl Controller {
@@ -96,15 +98,17 @@ impl Controller {
         }
     }
 
-    /// Returns the lane beside this controller twice, since no vote masks that datagram's loss, and the other lanes
-    /// if that one may be down or unable to reach them.
+    /// Returns the lane beside this controller, and the other lanes if that one may be down or unable to reach them. The
+    /// first comes twice unless another delivery masks that datagram's loss.
     fn list_receivers(&self, repair_round: u8, context: &Context) -> impl Iterator<Item = Process> + use<> {
         let lanes = context.get_topology().get_lanes();
         let own = self.index % lanes.len();
         let frame = context.get_frame();
         let needs_others =
             repair_round > 0 || self.lanes.is_silent(own, frame) || frame <= self.miss_frame + REDUNDANT_FRAMES;
-        [lanes[own]; 2].into_iter().chain(lanes.iter().copied().filter(move |&lane| needs_others && lane != lanes[own]))
+        let is_masked = lanes.len() > 1 && (needs_others || self.lanes.are_both_controllers_delivering());
+        std::iter::repeat_n(lanes[own], if is_masked { 1 } else { 2 })
+            .chain(lanes.iter().copied().filter(move |&lane| needs_others && lane != lanes[own]))
     }
 
     fn deliver_certificates(&mut self, context: &mut Context) {
@@ -159,6 +163,7 @@ impl Machine for Controller {
                 }
             }
             (Role::Surfaces, Message::Status(status)) => self.handle_status(sender, status, context),
+            (_, Message::Table(message)) => _ = self.tables.handle_message(sender, message, context),
             (_, message) => self.commands.handle_message(sender, message, context),
         }
     }
@@ -172,6 +177,7 @@ impl Machine for Controller {
         self.exclusions.expire_evidence(context.get_frame(), context.outbox);
         self.deliver_certificates(context);
         self.commands.poll(self.is_active == Some(true), context);
+        self.tables.poll(self.lanes.get_lock(), std::iter::empty(), context);
     }
 
     fn create_report(&self, _frame: Frame) -> RoleReport {

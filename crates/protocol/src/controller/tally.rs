@@ -53,7 +53,7 @@ impl Tally {
 
     /// Returns whether `record` has fewer samples than both `lock` and some other vote.
     pub fn is_partial(&self, record: &FrameRecord, lock: Option<&FrameRecord>) -> bool {
-        let count_samples = |record: &FrameRecord| record.inputs.samples.iter().flatten().count();
+        let count_samples = |record: &FrameRecord| record.inputs.samples.count_samples();
         lock.is_none_or(|lock| count_samples(lock) > count_samples(record))
             && self.candidates.iter().any(|other| count_samples(&other.record) > count_samples(record))
     }

@@ -1,7 +1,7 @@
 //! What a controller delivers, logs and takes as evidence against a channel.
 
-use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
 use gerrow_record::Digest;
+use gerrow_record::reference::{RELEASE_CARGO, SET_ALTITUDE};
 
 use gerrow_record::FRAME_NS;
 
@@ -106,11 +106,34 @@ fn p2_command_is_logged_and_delivered_only_if_two_channels_bind_it_to_one_plausi
         let (mut controller, mut process) = start_controller();
         for (index, frame, sequence) in bindings {
             let channel = Process::CHANNELS[index];
-            let binding = Binding::new(get_keys(channel), frame, sign_command(create_command(sequence, ReleaseCargo)));
+            let binding = Binding::new(get_keys(channel), frame, sign_command(create_command(sequence, RELEASE_CARGO)));
             process.deliver_message(&mut controller, channel, Message::Binding(binding));
         }
         let counts = [count_logged_heads(&mut controller, &mut process), process.take_messages(Process::CARGO).len()];
         assert_eq!(counts, [expected; 2], "{bindings:?}");
+    }
+}
+
+#[test]
+fn p2_standby_s_takeover_ends_with_the_command_s_window() {
+    for (next_frame, is_delivered) in [(FRAME + 5, true), (FRAME + 6, false)] {
+        let (mut controller, mut process) = (Controller::new(1, &create_config(PEER)), TestProcess::new(PEER));
+        process.deliver_message(&mut controller, Process::SURFACES, Message::Status(create_status(FRAME, None)));
+        // Returns whether the standby delivers within `step_count` takeover times of the bindings.
+        let mut bind_command = |frame, step_count| {
+            process.set_frame(frame);
+            for channel in Process::CHANNELS {
+                let binding = Binding::new(get_keys(channel), frame, sign_command(create_command(1, RELEASE_CARGO)));
+                process.deliver_message(&mut controller, channel, Message::Binding(binding));
+            }
+            for _ in 0..step_count {
+                process.now_ns += FRAME_NS * 2 / 5;
+                controller.poll(&mut process.create_context());
+            }
+            process.take_messages(Process::CARGO).iter().any(|message| matches!(message, Message::CommandDelivery(_)))
+        };
+        assert!(bind_command(FRAME, 2));
+        assert_eq!(bind_command(next_frame, 1), is_delivered, "next_frame {next_frame}");
     }
 }
 
@@ -120,7 +143,7 @@ fn p3_command_is_not_delivered_after_its_window_or_its_expiry() {
         [(FRAME - 5, FRAME, true), (FRAME - 6, FRAME, false), (FRAME - 1, FRAME - 1, false)]
     {
         let (mut controller, mut process) = start_controller();
-        let command = sign_command(Command { expiry, ..create_command(1, ReleaseCargo) });
+        let command = sign_command(Command { expiry, ..create_command(1, RELEASE_CARGO) });
         for channel in Process::CHANNELS {
             let binding = Binding::new(get_keys(channel), frame, command.clone());
             process.deliver_message(&mut controller, channel, Message::Binding(binding));
@@ -132,7 +155,7 @@ fn p3_command_is_not_delivered_after_its_window_or_its_expiry() {
 
 #[test]
 fn p2_no_computer_can_add_a_log_entry() {
-    let entry = create_entry(create_command(1, ReleaseCargo), Some(Outcome::Closed));
+    let entry = create_entry(create_command(1, RELEASE_CARGO), Some(Outcome::Closed));
     let page = Message::Records(Box::new([ChainEntry::Signed(entry.clone())].into_iter().collect()));
     for (message, trusted) in [(Message::Entry(entry), Process::CARGO), (page, Process::GATEWAY)] {
         let (mut controller, mut process) = start_controller();
@@ -147,7 +170,7 @@ fn p2_no_computer_can_add_a_log_entry() {
 fn p2_bindings_of_a_setpoint_cause_no_delivery() {
     let (mut controller, mut process) = start_controller();
     for channel in Process::CHANNELS {
-        let binding = Binding::new(get_keys(channel), FRAME, sign_command(create_command(1, SetAltitude)));
+        let binding = Binding::new(get_keys(channel), FRAME, sign_command(create_command(1, SET_ALTITUDE)));
         process.deliver_message(&mut controller, channel, Message::Binding(binding));
     }
     assert_eq!(process.take_messages(Process::SURFACES), []);

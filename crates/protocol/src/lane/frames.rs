@@ -5,7 +5,6 @@ use gerrow_record::{Epoch, Event, FRAME_NS, Frame, Process, Refusal};
 use super::link::SurfaceLink;
 use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::context::Context;
-use crate::frame_sets::RecentFrames;
 use crate::message::Message;
 
 /// The previous boot may have acted in the boot frame, or in the next one if its clock was ahead.
@@ -31,7 +30,6 @@ pub struct UsedFrames {
     pub floor_request: Option<u64>,
     /// The epoch and the number of the latest report when that answer became overdue.
     overdue_report: Option<(Epoch, u64)>,
-    pub applied: RecentFrames,
 }
 
 impl UsedFrames {
@@ -84,7 +82,6 @@ impl UsedFrames {
         // Two channels are in this frame, so it has begun even if the clock is unverified.
         self.mark_missed_before(frame, context);
         self.marked_through = Some(frame);
-        self.applied.insert_frame(frame);
     }
 
     /// Returns whether there was a frame to mark.

@@ -43,8 +43,8 @@ pub fn read_old_lock(entries: &[Vec<u8>], keys: &KeyRing) -> Option<Summary> {
 }
 
 fn create_seed<Command>(frame: Frame, digest: Digest, (.., setpoints, sequences): Body<Command>) -> Summary {
-    let mut history = SetpointHistory { sequences, ..SetpointHistory::default() };
+    let mut history = SetpointHistory::from_sequences(&sequences);
     let sequence = history.get_last_sequence();
     history.mark = (sequence > Sequence(0)).then_some(Mark { sequence, digest: Digest::GENESIS });
-    Summary { epoch: Epoch(0), frame, digest, setpoints, history }
+    Summary { epoch: Epoch(0), frame, digest, setpoints: setpoints.into(), history, retained: <_>::default() }
 }

@@ -29,18 +29,29 @@ pub type MarkPage = Box<ArrayVec<Mark, PAGE_MARKS>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ChainContent {
-    Command(#[serde(with = "gerrow_record::named_spec")] CommandSpec),
+    Command(CommandSpec),
     /// A command that the gateway rejected before it signed it.
-    Refusal(#[serde(with = "gerrow_record::named_spec")] CommandSpec, RejectionCause),
+    Refusal(CommandSpec, RejectionCause),
     /// Joins the forks of this actuator's chain. Without parents, it begins the chain.
     Merge(Process),
     /// What the first two variants hold, with the origin that each command has since version 4.
     CommandWithOrigin {
-        #[serde(with = "gerrow_record::named_spec")]
         spec: CommandSpec,
         origin: Box<Origin>,
         refusal_cause: Option<RejectionCause>,
     },
+    Verdict(Box<Verdict>),
+}
+
+/// A command's final outcome, where no receipt says all: it is `refused` or `lost`, or a cancellation came too late.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Verdict {
+    pub spec: CommandSpec,
+    pub origin: Option<Origin>,
+    /// The record of the command, or of its refusal.
+    pub command_mark: Mark,
+    pub outcome: Outcome,
+    pub cancelled_by: Option<String>,
 }
 
 impl ChainContent {
@@ -69,17 +80,30 @@ impl ChainRecord {
         Mark { sequence: self.sequence, digest: if is_unchained { Digest::GENESIS } else { hash_value(self) } }
     }
 
+    pub fn get_verdict(&self) -> Option<&Verdict> {
+        if let ChainContent::Verdict(verdict) = &self.content { Some(verdict) } else { None }
+    }
+
+    /// Returns the record's mark, or for a verdict that of its command.
+    pub fn compute_command_mark(&self) -> Mark {
+        self.get_verdict().map_or_else(|| self.compute_mark(), |verdict| verdict.command_mark)
+    }
+
     pub fn get_spec(&self) -> Option<&CommandSpec> {
         match &self.content {
             ChainContent::Command(spec)
             | ChainContent::Refusal(spec, _)
             | ChainContent::CommandWithOrigin { spec, .. } => Some(spec),
+            ChainContent::Verdict(verdict) => Some(&verdict.spec),
             ChainContent::Merge(_) => None,
         }
     }
 
     pub fn get_origin(&self) -> Option<&Origin> {
-        if let ChainContent::CommandWithOrigin { origin, .. } = &self.content { Some(origin) } else { None }
+        match &self.content {
+            ChainContent::CommandWithOrigin { origin, .. } => Some(origin),
+            _ => self.get_verdict()?.origin.as_ref(),
+        }
     }
 
     /// Returns why the gateway rejected the command, if it did so before it signed it.
@@ -87,7 +111,7 @@ impl ChainRecord {
         match self.content {
             ChainContent::Refusal(_, cause) => Some(cause),
             ChainContent::CommandWithOrigin { refusal_cause, .. } => refusal_cause,
-            ChainContent::Command(_) | ChainContent::Merge(_) => None,
+            ChainContent::Command(_) | ChainContent::Merge(_) | ChainContent::Verdict(_) => None,
         }
     }
 
@@ -96,6 +120,7 @@ impl ChainRecord {
             ChainContent::Command(spec)
             | ChainContent::Refusal(spec, _)
             | ChainContent::CommandWithOrigin { spec, .. } => spec.action.get_actuator(),
+            ChainContent::Verdict(verdict) => verdict.spec.action.get_actuator(),
             ChainContent::Merge(actuator) => *actuator,
         }
     }
@@ -142,7 +167,7 @@ impl ChainEntry {
     pub fn get_final_outcome(&self) -> Option<Outcome> {
         match self {
             Self::Signed(entry) => entry.get_final_outcome(),
-            Self::Sealed { outcome, .. } => *outcome,
+            Self::Sealed { record, outcome, .. } => record.get_verdict().map(|verdict| verdict.outcome).or(*outcome),
         }
     }
 
@@ -208,12 +233,12 @@ impl RecordRequest {
 }
 
 /// Returns the highest of `marks` that are below `end`, in descending order.
-pub(crate) fn list_marks_below(marks: &BTreeSet<Mark>, end: Option<Mark>) -> MarkPage {
+pub fn list_marks_below(marks: &BTreeSet<Mark>, end: Option<Mark>) -> MarkPage {
     let below = end.map_or(marks.range(..), |end| marks.range(..end));
     Box::new(below.rev().take(PAGE_MARKS).copied().collect())
 }
 
 /// Returns the index of `actuator` in [`Process::ACTUATORS`].
-pub(crate) fn get_chain_index(actuator: Process) -> usize {
+pub fn get_chain_index(actuator: Process) -> usize {
     Process::ACTUATORS.iter().position(|&other| other == actuator).unwrap_or(0)
 }

@@ -38,7 +38,7 @@ impl Ancestry {
     }
 }
 
-/// A discrete actuator's boot, or the surface's epoch. Signatures cover both as the same 8 bytes.
+/// A discrete device's memory ID, or the surface's epoch. Signatures cover both as the same 8 bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub [u8; 8]);
 
@@ -52,19 +52,22 @@ impl Incarnation {
     }
 }
 
-/// One version of a command. A renewal has the same record and a later `expiry`.
+/// One version of a command. All versions have the same record.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Command {
-    #[serde(with = "gerrow_record::named_spec")]
     pub spec: CommandSpec,
     pub sequence: Sequence,
     pub ancestry: Ancestry,
+    /// Counts the versions of the command from 1. It is 0 in the stored formats up to 4.
+    pub version: u16,
     /// The last frame in which this version may execute.
     pub expiry: Frame,
-    /// Whether `expiry` is the end of the time to live, so that no renewal follows.
+    /// Whether `expiry` is the command's deadline, so that no version expires later.
     pub is_last_version: bool,
     /// The latest earlier command that could still execute when this version was signed.
     pub predecessor: Option<Sequence>,
+    /// Encodes [`Self::get_release_frame`] in one byte, since a lane's state must fit a datagram with two commands.
+    pub released_frame_count: u8,
     /// No other may execute this version.
     pub incarnation: Incarnation,
 }
@@ -81,6 +84,18 @@ impl Command {
         ChainRecord { sequence: self.sequence, parents: parent.into_iter().collect(), content }
     }
 
+    /// Returns the frame from which this version needs no predecessor's receipt, since every earlier command's deadline has
+    /// passed. It is after `expiry` if the version is never valid without that receipt or the gateway's [`SettledBelow`].
+    pub fn get_release_frame(&self) -> Frame {
+        self.expiry + 1 - u64::from(self.released_frame_count)
+    }
+
+    /// Returns the `released_frame_count` of a version with `expiry`. Its release frame is never before `release_frame`,
+    /// unless both are after `expiry`.
+    pub fn count_released_frames(release_frame: Option<Frame>, expiry: Frame) -> u8 {
+        release_frame.map_or(0, |frame| u8::try_from((expiry + 1).count_since(frame)).unwrap_or(u8::MAX))
+    }
+
     pub fn is_rollback(&self) -> bool {
         matches!(&self.ancestry, Ancestry::ParentAndOrigin(_, origin) if origin.issuer == Issuer::Rollback)
     }
@@ -94,7 +109,11 @@ impl Command {
         let Self { spec: CommandSpec { id, action, value }, sequence, expiry, predecessor, incarnation, .. } = self;
         let name = action.get_name();
         match self.ancestry {
-            Ancestry::Parent(_) | Ancestry::ParentAndOrigin(..) => hash_value(&(self, suffix)),
+            _ if self.version > 0 || self.released_frame_count > 0 => hash_value(&(self, suffix)),
+            Ancestry::Parent(_) | Ancestry::ParentAndOrigin(..) => {
+                let validity = (expiry, self.is_last_version);
+                hash_value(&((id, name, value), sequence, &self.ancestry, validity, predecessor, incarnation, suffix))
+            }
             Ancestry::Version1 { earlier_expiry } => {
                 let index = V1_ACTION_NAMES.iter().take_while(|&&other| other != name).count();
                 hash_value(&((id, index, value), sequence, expiry, predecessor, earlier_expiry, incarnation, suffix))
@@ -142,23 +161,23 @@ impl SignedCommand {
     }
 }
 
-/// The gateway's statement that no command below `settled_below` can execute any more. It has a tag for each channel,
+/// The gateway's statement that no command below `sequence` can execute any more. It has a tag for each channel,
 /// so that a channel can relay it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Release {
-    pub settled_below: Sequence,
+pub struct SettledBelow {
+    pub sequence: Sequence,
     pub tags: [Tag; 3],
 }
 
-impl Release {
-    pub fn new(keys: &KeyRing, settled_below: Sequence) -> Self {
-        Self { settled_below, tags: keys.compute_channel_tags(Purpose::Release, hash_value(&settled_below)) }
+impl SettledBelow {
+    pub fn new(keys: &KeyRing, sequence: Sequence) -> Self {
+        Self { sequence, tags: keys.compute_channel_tags(Purpose::SettledBelow, hash_value(&sequence)) }
     }
 
     /// Returns whether the gateway tagged this for the channel that owns `keys`.
     pub fn verify_tag(&self, keys: &KeyRing) -> bool {
         let tag = &self.tags[keys.get_process().get_index()];
-        keys.verify_tag(Process::GATEWAY, Purpose::Release, hash_value(&self.settled_below), tag)
+        keys.verify_tag(Process::GATEWAY, Purpose::SettledBelow, hash_value(&self.sequence), tag)
     }
 }
 
@@ -194,12 +213,26 @@ pub enum Outcome {
     Duplicate { bound_frame: Frame, executed_frame: Frame },
     /// It did not execute, and no version for the same incarnation will.
     Closed,
-    /// An earlier boot may have executed it.
+    /// It can't execute any more, and its device can't tell whether it has.
     Indeterminate,
     /// Its device tried once and reported a failure.
     Failed,
     /// The gateway's verdict that it did not execute: `lost` with a `bound_frame`, and otherwise `refused`.
     Rejected { cause: RejectionCause, bound_frame: Option<Frame> },
+    /// Its effect has occurred, and its device has not yet stored that durably. It releases the successor.
+    Applied { bound_frame: Frame, executed_frame: Frame },
+    /// Its device has stored the outcome durably, and no longer lists it. After `Applied`, that proves the execution.
+    Evicted,
+}
+
+impl Outcome {
+    /// Returns the frame in which the effect occurred, whether or not its device has stored that.
+    pub fn get_executed_frame(self) -> Option<Frame> {
+        match self {
+            Self::Executed { executed_frame, .. } | Self::Applied { executed_frame, .. } => Some(executed_frame),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -234,7 +267,11 @@ impl LogEntry {
     /// Returns the outcome if it holds for every version of the command.
     pub fn get_final_outcome(&self) -> Option<Outcome> {
         let Receipt { outcome, signer, .. } = self.receipt?;
-        (signer == Process::GATEWAY || !matches!(outcome, Outcome::Closed | Outcome::Indeterminate)).then_some(outcome)
+        match outcome {
+            Outcome::Applied { .. } | Outcome::Evicted => None,
+            Outcome::Closed | Outcome::Indeterminate if signer != Process::GATEWAY => None,
+            _ => Some(outcome),
+        }
     }
 
     /// Returns whether the entry proves more about its command than `known` does, or is a later version of it. A closure
@@ -243,7 +280,7 @@ impl LogEntry {
         let is_same_incarnation = self.command.body.incarnation == known.command.body.incarnation;
         let get_rank = |entry: &Self| {
             let outcome = entry.get_outcome().filter(|_| is_same_incarnation);
-            (outcome.map(|outcome| outcome == Outcome::Closed), entry.command.body.expiry)
+            (outcome.map(|outcome| outcome == Outcome::Closed), entry.command.body.version, entry.command.body.expiry)
         };
         known.get_final_outcome().is_none() && (self.get_final_outcome().is_some() || get_rank(self) > get_rank(known))
     }

@@ -2,8 +2,8 @@
 
 use arrayvec::ArrayVec;
 use gerrow_law::surface::{SetpointHistory, Summary};
-use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
-use gerrow_record::{Digest, Epoch, Frame, Process};
+use gerrow_law::{RetainedState, Samples, SensorFlags, SettingWords, ShortValues, Values};
+use gerrow_record::{Digest, Epoch, Event, Frame, Inputs, Process};
 use serde::{Deserialize, Serialize};
 
 use super::command::SignedCommand;
@@ -39,16 +39,48 @@ impl Sample {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Exchange {
     pub frame: Frame,
-    /// Sent whole, so that a peer that missed the last frame can recompute it.
-    pub parent: Option<FrameRecord>,
+    pub parent: Option<Derivation>,
     pub samples: [Option<Sample>; 3],
     /// Asks for the samples that the sender lacks.
     pub is_request: bool,
 }
 
+/// Stands for a frame's samples in a record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SampleDigest {
+    /// Bit N is set if there is a sample of `sensor:N`.
+    pub sensor_mask: u8,
+    pub digest: Digest,
+}
+
+impl SampleDigest {
+    pub fn new(samples: &Samples) -> Self {
+        let sensor_mask = samples.iter().rfold(0, |mask, sample| mask << 1 | u8::from(sample.is_some()));
+        Self { sensor_mask, digest: hash_value(samples) }
+    }
+
+    pub fn has_sensor(self, sensor_index: usize) -> bool {
+        self.sensor_mask >> sensor_index & 1 == 1
+    }
+
+    pub fn count_samples(self) -> u32 {
+        (self.sensor_mask & 0b111).count_ones()
+    }
+}
+
+/// What a channel needs to recompute a record, besides the samples and the parent's state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Derivation {
+    pub digest: Digest,
+    pub frame: Frame,
+    pub parent: Digest,
+    pub inputs: FrameInputs,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FrameInputs {
-    pub samples: Samples,
+pub struct FrameInputs<S = SampleDigest> {
+    /// Only the channels have the samples themselves.
+    pub samples: S,
     /// A setpoint command, which executes when the record is applied.
     pub command: Option<Box<SignedCommand>>,
     /// Initialize the law from the safe output and the parent's setpoints, because its epoch is an earlier one.
@@ -65,10 +97,14 @@ pub struct FrameRecord {
     pub is_ordinary: bool,
     pub inputs: FrameInputs,
     pub state_digest: Digest,
-    pub setpoints: Setpoints,
+    pub setpoints: SettingWords,
     pub setpoint_history: SetpointHistory,
     pub output: Values,
+    pub retained: RetainedState,
+    pub telemetry: ShortValues,
     pub sensor_flags: SensorFlags,
+    /// The sensor values that the law got, for the ground.
+    pub selected_sample: Values,
 }
 
 impl FrameRecord {
@@ -76,9 +112,30 @@ impl FrameRecord {
         hash_value(self)
     }
 
+    /// Returns the flight recorder's event for a vote for this record, whose digest is `digest`.
+    pub fn describe_vote(
+        &self,
+        digest: Digest,
+        round: u8,
+        samples: Samples,
+        (parent_retained, lost_table_mask): (RetainedState, u8),
+    ) -> Event {
+        let Self { frame, epoch, parent, inputs: FrameInputs { ref command, reset, .. }, .. } = *self;
+        let spec = command.as_ref().map(|command| command.body.spec.clone());
+        let version = (reset || command.is_some()).then(|| u128::from_le_bytes(hash_value(&(epoch, command)).0) as u32);
+        let retained = (reset && !parent_retained.is_empty()).then(|| Box::new(parent_retained));
+        let (inputs, output) =
+            (Inputs { samples, command: spec, reset, retained, lost_table_mask }, self.output.clone());
+        Event::Vote { frame, round, digest, parent, inputs, output, version }
+    }
+
+    pub fn create_derivation(&self, digest: Digest) -> Derivation {
+        Derivation { digest, frame: self.frame, parent: self.parent, inputs: self.inputs.clone() }
+    }
+
     pub fn create_summary(&self, digest: Digest) -> Summary {
-        let Self { epoch, frame, setpoints, setpoint_history: history, .. } = *self;
-        Summary { epoch, frame, digest, setpoints, history }
+        let Self { epoch, frame, setpoints, setpoint_history: history, retained, .. } = *self;
+        Summary { epoch, frame, digest, setpoints, history, retained }
     }
 }
 

@@ -1,17 +1,20 @@
 //! What each onboard process tells the gateway about itself.
 
-use gerrow_law::Values;
+pub use gerrow_law::surface::MissedFrames;
 use gerrow_law::surface::Summary;
-use gerrow_record::{Epoch, Frame, Process, ProcessSet, Role, Sequence};
+use gerrow_law::{MemoryId, Values};
+use gerrow_record::{Digest, Epoch, Frame, Process, ProcessSet, Role, Sequence};
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use super::frame::FrameRecord;
 use super::observation::ObservationPage;
 use crate::config::BootId;
+use crate::wire::MAX_MESSAGE_BYTES;
 
 /// Returns the frames between two heartbeats of `process`. The gateway's decision to refuse commands rests on the
 /// channels', so those are the most frequent.
-pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
+pub fn get_heartbeat_interval_frames(process: Process) -> u64 {
     match process.get_role() {
         Role::Channel(_) => 10,
         Role::Controller(_) | Role::Surfaces => 20,
@@ -19,11 +22,29 @@ pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
     }
 }
 
+/// Returns by how many frames the heartbeat periods of `aircraft` are shifted. It is a hash, because the numbers of the
+/// aircraft on one core are multiples of the core count apart.
+pub fn compute_heartbeat_stagger_frames(aircraft: u32) -> u64 {
+    u64::from(aircraft.wrapping_mul(0x9e37_79b9) >> 24)
+}
+
+/// A heartbeat's send time is rounded down to a multiple of this, which lets the ground link encode it in one byte.
+pub const HEARTBEAT_TIME_UNIT_NS: i64 = 250_000;
+
+/// The answer to a [`Message::GroundProbe`](super::Message::GroundProbe).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProbeEcho {
+    pub nonce: u64,
+    /// From the probe's arrival to the heartbeat.
+    pub delay_us: u32,
+}
+
+/// The ground link sends only the bytes that have changed. It relies on `counter` being first and `report` last.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
-    pub boot: BootId,
     /// Increases within a boot, so that a delayed or duplicated heartbeat is no sign of life.
     pub counter: u64,
+    pub boot: BootId,
     /// The nonce of the latest challenge, which proves that `boot` was current after the gateway chose it.
     pub nonce: u64,
     pub pid: u32,
@@ -33,8 +54,11 @@ pub struct Heartbeat {
     pub is_stopping: bool,
     /// The peers that the process currently observes as silent. A sensor or an actuator names only computers.
     pub silent_peers: ProcessSet,
-    pub report: RoleReport,
+    /// See [`crate::lateness`].
+    pub peer_lateness_ms: Option<u8>,
     pub observations: ObservationPage,
+    pub echo: Option<ProbeEcho>,
+    pub report: RoleReport,
 }
 
 /// In each `recent_*` mask, bit N stands for the frame N before the heartbeat's.
@@ -47,11 +71,21 @@ pub enum RoleReport {
     /// `Process::ACTUATORS`.
     Controller { excluded_channels: u8, head_sequences: [Sequence; 4], lacks_parents: bool },
     /// The latest sample, which reaches the ground also while no record is applied.
-    Sensor { sample: Option<(Frame, Values)> },
+    Sensor { sample: Option<(Frame, Values)>, is_invalid: bool },
     /// What one lane knows about the surface.
     Surfaces(Box<LaneReport>),
-    /// Its device is read by a request for the mark.
-    DiscreteActuator { is_device_silent: bool },
+    /// `memory_id` is that of its device, once that has replied to this boot.
+    DiscreteActuator { memory_id: Option<MemoryId>, is_device_silent: bool },
+}
+
+impl RoleReport {
+    /// Returns how many observations a datagram holds beside this report, which grows with the law's declaration.
+    pub(crate) fn count_fitting_observations(&self) -> usize {
+        const MAX_OTHER_FIELD_BYTES: usize = 64;
+        const MAX_OBSERVATION_BYTES: usize = 20;
+        let report_bytes = serialized_size(self).expect("a report has a known length");
+        (MAX_MESSAGE_BYTES - MAX_OTHER_FIELD_BYTES).saturating_sub(report_bytes) / MAX_OBSERVATION_BYTES
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,7 +95,7 @@ pub struct LaneReport {
     pub first_epoch: Option<Epoch>,
     /// The last record that moved the surface, which holds the setpoints.
     pub summary: Option<Summary>,
-    /// The last record that the lane knows to be chosen, which holds the samples and the output.
+    /// The last record that the lane knows to be chosen, without its command. It holds the sensor values and the output.
     pub applied: Option<FrameRecord>,
     /// The surface has reported the safe state, or is taken to be in it.
     pub safe_state: bool,
@@ -71,8 +105,7 @@ pub struct LaneReport {
     pub is_storage_failing: bool,
     pub active_controller: u8,
     pub recent_applied: u64,
-    /// The frames missed since the aircraft's first output.
-    pub missed_count: u64,
+    pub missed_frames: Option<MissedFrames>,
     pub sensor_faults: SensorFaults,
 }
 
@@ -87,6 +120,14 @@ pub struct SensorFaults {
 }
 
 impl LaneReport {
+    /// Zeroes the digests, which change in every frame and which the ground doesn't read. They would double the link's rate.
+    pub(crate) fn clear_digests(&mut self) {
+        self.summary.iter_mut().for_each(|summary| summary.digest = Digest::default());
+        if let Some(record) = &mut self.applied {
+            (record.parent, record.inputs.samples.digest, record.state_digest) = Default::default();
+        }
+    }
+
     /// Returns whether the surface has fenced this boot of the lane, and the lane has reached its first frame.
     pub fn has_started(&self) -> bool {
         self.first_epoch.is_some()
@@ -99,12 +140,6 @@ impl LaneReport {
 
     pub fn has_flown(&self) -> bool {
         self.summary.is_some()
-    }
-
-    /// Returns `first_epoch` once the surface has applied an output in or after it. It identifies the memory that holds
-    /// `missed_count`.
-    pub fn get_counter_epoch(&self) -> Option<Epoch> {
-        self.first_epoch.filter(|&first_epoch| self.summary.is_some_and(|summary| summary.epoch >= first_epoch))
     }
 
     /// Returns the faults of the recent records and of `applied`, which this lane may only have learned of.

@@ -1,5 +1,6 @@
 //! What a lane tells the computers and the other lanes.
 
+use gerrow_law::SettingWords;
 use gerrow_law::surface::Summary;
 use gerrow_record::{Digest, Epoch, Frame};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,13 @@ impl Lock {
         }
     }
 
+    pub fn get_settings(&self) -> Option<&SettingWords> {
+        match self {
+            Self::Chosen(chosen) => Some(&chosen.record.setpoints),
+            Self::Reported(_, summary) => summary.as_ref().map(|summary| &summary.setpoints),
+        }
+    }
+
     /// P5: returns whether the surface has been safe since the record, so that its child initializes the law.
     pub fn needs_reset(&self) -> bool {
         matches!(self, Self::Reported(epoch, summary) if summary.is_none_or(|summary| summary.epoch < *epoch))
@@ -98,7 +106,11 @@ impl Status {
 pub struct LaneState {
     /// Asks for the receiver's state.
     pub is_request: bool,
+    /// Of the sender's latest grant. A receiver that knows of a later move of a lane doesn't take `lock`.
+    pub granted_version: u64,
     pub lock: Lock,
+    /// Whether the sender has itself accepted the record in `lock`.
+    pub has_accepted_lock: bool,
     /// The latest acceptance, if it is later than the lock.
     pub accepted: Option<CertifiedRecord>,
     pub deliveries: DeliveryRuns,

@@ -2,16 +2,20 @@
 
 mod chain;
 mod command;
+mod device;
 mod frame;
 mod heartbeat;
 mod lane;
 mod observation;
 mod origin;
+mod table;
 
 use arrayvec::ArrayVec;
 pub use chain::*;
 pub use command::*;
+pub use device::*;
 pub use frame::*;
+use gerrow_law::MemoryId;
 use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, Frame, Sequence};
 pub use heartbeat::*;
@@ -19,11 +23,11 @@ pub use lane::*;
 pub use observation::*;
 pub use origin::*;
 use serde::{Deserialize, Serialize};
+pub use table::*;
 
 use crate::config::BootId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a box would allocate in every frame")]
 pub enum Message {
     /// Sensor to channel, and on request to lane.
     Sample(Sample),
@@ -42,20 +46,19 @@ pub enum Message {
     /// Channel to channel.
     StateChunk(StateChunk),
     /// Gateway to channel, and channel to channel for a command that no receipt releases.
-    Uplink { command: SignedCommand, release: Release },
+    Uplink { command: SignedCommand, settled_below: SettledBelow },
     /// Channel to controller and gateway.
     Binding(Binding),
     /// Controller to discrete actuator.
     CommandDelivery(CommandDelivery),
     /// Controller or gateway to actuator, and gateway to controller: asks for the command's receipt. Only the gateway
-    /// may set `close`.
-    Inquiry { command: SignedCommand, close: bool },
-    /// Gateway to actuator: asks for the mark of its device. The device first raises it to `closure`, unless the end of
-    /// the given frame has passed.
-    MarkRequest { nonce: u64, closure: Option<(Mark, Frame)> },
-    /// Actuator to gateway: the device's durable mark, read after the request arrived. `None` if it has none.
-    /// With `is_unproven`, the device may have forgotten a higher one.
-    MarkReply { nonce: u64, mark: Option<Mark>, is_unproven: bool },
+    /// may set `invalidation`.
+    Inquiry { command: SignedCommand, invalidation: Option<Invalidation> },
+    /// Gateway to actuator: asks for the high-water mark of its device. With `raise`, the reply waits until that is durable.
+    MarkRequest { nonce: u64, raise: Option<MarkRaise> },
+    /// Actuator to gateway: the device's mark, read after the request arrived. `None` if it has none. `unproven_memory`
+    /// names the device's memory if an earlier one may have had a higher mark.
+    MarkReply { nonce: u64, mark: Option<Mark>, unproven_memory: Option<MemoryId> },
     /// Actuator to controller: the command has no receipt, and is or is not being executed.
     InquiryReply { sequence: Sequence, in_progress: bool },
     /// A command with its receipt, if any. It authenticates itself, so any process may relay it.
@@ -78,12 +81,16 @@ pub enum Message {
     Heartbeat(Heartbeat),
     /// Gateway to onboard process: asks for a heartbeat that repeats `nonce`.
     Challenge { nonce: u64 },
+    /// Gateway to onboard process: asks for a [`ProbeEcho`] in the next heartbeat, which `is_urgent` makes due.
+    GroundProbe { nonce: u64, is_urgent: bool },
     /// Lane to computer: `floor` is already used, so a time behind it must move past it.
     ClockFloor { floor: Frame },
     /// Between onboard processes: prompts the receiver to check its clock.
     ClockHint,
     /// Lane to lane.
     LaneState(Box<LaneState>),
+    /// Sensor to gateway, which sends it back. `sent_ns` is on the monotonic clock of `boot`.
+    LinkProbe { boot: BootId, sent_ns: i64 },
     /// Channel to sensor, in a repair.
     SampleRequest,
     /// Channel to sensor: asks it to send its samples to the lanes too, for a while.
@@ -98,8 +105,14 @@ pub enum Message {
     ObservationRequest { boot: BootId, first_index: u64 },
     /// Controller to gateway: its log has no outcome for the command of this probe.
     Denial(SignedCommand),
-    /// Gateway to channel: the gateway has given these commands up, so they are not bound any more.
+    /// Gateway to channel: the gateway has rejected these commands, so they are not bound any more.
     Withdrawal(Vec<Sequence>),
     /// Controller to gateway: its log holds these records of rejected commands, which the gateway has just sent.
     RecordsHeld(MarkPage),
+    /// Channel to discrete actuator: asks for a [`Message::DeviceMemory`].
+    DeviceMemoryRequest,
+    /// Discrete actuator to channel: its device's memory, at each change and on request.
+    DeviceMemory(MemoryId),
+    /// Between the gateway and a channel, and between computers.
+    Table(TableMessage),
 }

@@ -17,11 +17,21 @@ pub enum Condition {
     RecordFailing,
     StorageFailing,
     StorageDamaged,
+    /// The subject, a lane, gets no report from the surface, whose state is therefore unknown.
+    SurfaceUnreachable,
+    /// Only [`ObservedChange::SurfaceReported`] starts and ends it.
     SafeState,
 }
 
 impl Condition {
     pub(crate) const COUNT: usize = Self::SafeState as usize + 1;
+}
+
+/// The states of the surface within one epoch, in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SurfaceMode {
+    Safe,
+    Flying,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,8 +48,8 @@ pub enum ObservedChange {
     MissedFrames { count: u64, span: u64 },
     /// The subject changed so often that the observer left `count` of its restarts and conditions unreported.
     Omitted { count: u32 },
-    /// The surface has reported the safe state that the observer, a lane, has entered, or an epoch that follows one.
-    SafeStateConfirmed,
+    /// The surface has reported another epoch to the observer, a lane, or its first output in that epoch.
+    SurfaceReported(Epoch, SurfaceMode),
     /// The observer, a lane, was fenced by a restarted surface in this epoch.
     SurfaceRestarted(Epoch),
 }

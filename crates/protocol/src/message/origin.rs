@@ -4,7 +4,7 @@ use gerrow_record::{CommandId, Sequence};
 use serde::{Deserialize, Serialize};
 
 /// The most bytes of a command's ID and its operator's name together. A lane's state must fit a datagram with two commands.
-const MAX_NAME_BYTES: usize = 96;
+const MAX_NAME_BYTES: usize = 92;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {

@@ -1,15 +1,11 @@
 //! Keys, datagrams, and the messages that a computer relays.
 
-use gerrow_law::driver::Mark;
-use gerrow_law::surface::SetpointHistory;
-use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
-use gerrow_record::{Digest, Epoch, Event, Frame, Process, Sequence, Topology};
+use gerrow_record::reference::RELEASE_CARGO;
+use gerrow_record::{Digest, Event, Process, Topology};
 
 use crate::fixtures::*;
 use crate::keys::{Purpose, Tag, derive_key_rings};
-use crate::message::{
-    Ancestry, Command, FrameRecord, Issuer, LaneState, Lock, LogEntry, Message, Origin, Outcome, Sample,
-};
+use crate::message::{Command, LogEntry, Message, Outcome, Sample};
 use crate::node::{Outbox, TrafficClass};
 use crate::wire::{Codec, MAX_DATAGRAM_BYTES, Rejection, peek_header, record_mismatch};
 
@@ -61,55 +57,12 @@ fn datagram_is_rejected_past_the_limits_of_its_size_and_version() {
 }
 
 #[test]
-fn lane_state_with_two_records_of_the_largest_size_fits_a_datagram() {
-    // The numbers of the year 2100.
-    let (frame, time_ms) = (Frame(205_000_000_000), 4_100_000_000_000);
-    let mark = Mark { sequence: Sequence(1024 * frame.0), ..PARENT };
-    let (long_id, restoration_id) = ("x".repeat(64), format!("restore-65535-{frame}-2"));
-    let restoration = Issuer::Restoration { id: long_id.parse().unwrap(), sequence: mark.sequence };
-    let operators = (1..=64).map(|length| Issuer::from_operator(Some(&long_id[..length]), &long_id.parse().unwrap()));
-    for (id, issuer) in operators.map(|issuer| (&long_id, issuer)).chain([(&restoration_id, restoration)]) {
-        let origin = Origin {
-            received_at_ms: time_ms,
-            issued_at_ms: Some(time_ms),
-            ttl_ms: 120_000,
-            issuer,
-            position: Some(1 << 34),
-        };
-        let command = Command {
-            spec: create_spec(id, SetAltitude),
-            ancestry: Ancestry::ParentAndOrigin(mark, Box::new(origin)),
-            expiry: frame,
-            predecessor: Some(mark.sequence),
-            ..create_command(mark.sequence.0, SetAltitude)
-        };
-        let mut record = FrameRecord {
-            epoch: Epoch(1000 * time_ms),
-            output: postcard::from_bytes(&[gerrow_law::MAX_FIELD_COUNT as u8; 128]).unwrap(),
-            setpoint_history: SetpointHistory {
-                sequences: [mark.sequence; _],
-                recent: [mark.sequence; _],
-                mark: Some(mark),
-            },
-            ..create_record(frame, Digest::GENESIS)
-        };
-        record.inputs.samples = std::array::from_fn(|_| Some(record.output.clone()));
-        record.inputs.command = Some(Box::new(sign_command(command)));
-        let record = certify_record(record);
-        let state = LaneState { lock: Lock::Chosen(record.clone()), accepted: Some(record), ..LaneState::default() };
-        let datagram = encode_datagram(SENDER, RECEIVER, 0, &Message::LaneState(Box::new(state)));
-        // The delivery runs of a lane in flight have up to four frame numbers more.
-        assert!(datagram.len() + 4 * 6 <= MAX_DATAGRAM_BYTES, "{} bytes", datagram.len());
-    }
-}
-
-#[test]
 fn refusal_is_recorded_once_for_each_peer() {
     let (mut process, mut mismatched_peers) = (TestProcess::new(Process::CARGO), Default::default());
     for peer in [Process::CHANNELS; 2].concat() {
-        record_mismatch(Rejection::Mismatch { peer, part: "build" }, &mut mismatched_peers, &mut process.outbox);
+        record_mismatch(Rejection::Mismatch { peer, part: "control law" }, &mut mismatched_peers, &mut process.outbox);
     }
-    let create_event = |peer| Event::PeerRefused { peer, reason: format!("{peer} runs a different build") };
+    let create_event = |peer| Event::PeerRefused { peer, reason: format!("{peer} runs a different control law") };
     assert_eq!(process.take_events(), Process::CHANNELS.map(create_event));
 }
 
@@ -123,20 +76,20 @@ fn controller_has_no_signing_key() {
 fn relayed_entry_needs_the_signature_of_the_gateway_or_of_its_actuator() {
     let verify = |entry: &_| TestProcess::new(RECEIVER).create_context().verify_entry(SENDER, entry);
     for outcome in [None, Some(Outcome::Closed)] {
-        let mut entry = create_entry(create_command(1, ReleaseCargo), outcome);
+        let mut entry = create_entry(create_command(1, RELEASE_CARGO), outcome);
         assert!(verify(&entry), "{outcome:?}");
         entry.command.body.expiry = FRAME;
         assert!(!verify(&entry), "{outcome:?}");
     }
     for (signer, expected) in [(Process::GATEWAY, true), (Process::FUEL, false), (SENDER, false)] {
-        let command = sign_command(create_command(1, ReleaseCargo));
+        let command = sign_command(create_command(1, RELEASE_CARGO));
         assert_eq!(verify(&LogEntry::sign_outcome(get_keys(signer), command, Outcome::Closed)), expected, "{signer}");
     }
 }
 
 #[test]
 fn each_computer_causes_at_most_12_signature_checks_in_a_frame() {
-    let (mut process, entry) = (TestProcess::new(RECEIVER), create_entry(create_command(1, ReleaseCargo), None));
+    let (mut process, entry) = (TestProcess::new(RECEIVER), create_entry(create_command(1, RELEASE_CARGO), None));
     for frame in [FRAME, FRAME + 1] {
         process.set_frame(frame);
         for sender in Process::CONTROLLERS {
@@ -147,7 +100,7 @@ fn each_computer_causes_at_most_12_signature_checks_in_a_frame() {
 
 #[test]
 fn entry_supersedes_only_one_that_proves_less() {
-    let command = create_command(1, ReleaseCargo);
+    let command = create_command(1, RELEASE_CARGO);
     let outcomes = [None, Some(Outcome::Indeterminate), Some(Outcome::Closed), Some(create_execution(FRAME))];
     let mut entries = vec![create_entry(Command { expiry: FRAME, ..command.clone() }, None)];
     entries.extend(outcomes.map(|outcome| create_entry(command.clone(), outcome)));

@@ -24,7 +24,10 @@ impl SensorDriver for ConstantSensor {
 
 #[test]
 fn p4_sensor_samples_a_frame_once_and_only_on_a_verified_clock() {
-    let (mut sensor, mut process) = (Sensor::new(Rc::new(ConstantSensor)), TestProcess::new(Process::SENSORS[0]));
+    let (mut sensor, mut process) = (
+        Sensor::new(Rc::new(ConstantSensor), gerrow_law::create_reference_law().get_description()),
+        TestProcess::new(Process::SENSORS[0]),
+    );
     for (frame, step_ns, expected) in [(FRAME, 0, 1), (FRAME, 1, 0), (FRAME - 1, 0, 0), (FRAME, 100 * FRAME_NS, 0)] {
         process.set_frame(frame);
         process.now_ns += step_ns;
@@ -65,7 +68,8 @@ fn cleared_outbox_repeats_no_action() {
 
 #[test]
 fn hop_delay_is_valid_from_100_to_4000_us() {
-    let is_valid = [99, 100, 4000, 4001].map(|hop_delay_us| Tuning { hop_delay_us }.validate_ranges().is_ok());
+    let is_valid = [99, 100, 4000, 4001]
+        .map(|hop_delay_us| Tuning { hop_delay_us, ..Tuning::default() }.validate_ranges().is_ok());
     assert_eq!(is_valid, [false, true, true, false]);
 }
 

@@ -1,7 +1,7 @@
 //! Clock errors that the affected process can't detect by itself.
 
 use gerrow_protocol::message::Message;
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Frame, Note, Process, Refusal};
+use gerrow_record::{CommandState, Event, FRAME_NS, Frame, Note, Process, Refusal, reference};
 
 use crate::harness::*;
 
@@ -33,7 +33,7 @@ fn p3_idle_actuator_whose_clock_is_ahead_executes_within_5_frames() {
     for ttl_ms in [200, 10_000] {
         let mut aircraft = start_with_settled_clocks();
         aircraft.step_clock(Process::CARGO, 15 * FRAME_NS);
-        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, ttl_ms);
+        aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, ttl_ms);
         aircraft.wait_for_state("cargo", CommandState::Executed, 5);
     }
 }
@@ -291,7 +291,7 @@ fn p1_sensor_whose_samples_come_after_the_rounds_is_used_in_every_16th_frame() {
     aircraft.run_frames(16);
     let is_used = |_: &u32| {
         assert_eq!(aircraft.run_frames(1), 0);
-        aircraft.get_applied_record().inputs.samples[2].is_some()
+        aircraft.get_applied_record().inputs.samples.has_sensor(2)
     };
     assert_eq!((0..64).filter(is_used).count(), 4);
 }
@@ -311,7 +311,7 @@ fn p4_channel_that_is_ahead_with_its_sensor_relays_no_early_sample() {
     aircraft.run_frames(2);
     for _ in 0..10 {
         assert_eq!(aircraft.run_frames(1), 0);
-        assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
+        assert!(!aircraft.get_applied_record().inputs.samples.has_sensor(2));
     }
 }
 
@@ -345,7 +345,7 @@ fn p3_actuator_whose_clock_stood_still_during_a_pause_does_not_execute_the_deliv
     });
     aircraft.pause_process(Process::CARGO, 400 * MILLISECOND_NS);
     aircraft.step_clock(Process::CARGO, -390 * MILLISECOND_NS);
-    aircraft.submit_command("late", CommandAction::ReleaseCargo, None, 200);
+    aircraft.submit_command("late", reference::RELEASE_CARGO, None, 200);
     aircraft.run_frames(50);
     assert!(aircraft.history.find_record("late").unwrap().first_bound_frame.is_some());
     assert_eq!(aircraft.history.discrete_actuation_count, 0);

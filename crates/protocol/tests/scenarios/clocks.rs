@@ -22,7 +22,7 @@ fn assert_synchronized(aircraft: &mut Aircraft, context: &str) {
     assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Executed), "{context}");
     assert_eq!(aircraft.history.list_executed_ids(), ["cargo", "climb"], "{context}");
     let record = aircraft.get_applied_record();
-    assert!(record.inputs.samples.iter().all(Option::is_some), "{context}");
+    assert_eq!(record.inputs.samples.count_samples(), 3, "{context}");
     let expected = record.compute_digest();
     assert_eq!(
         aircraft.history.count_events(|event| matches!(event, Event::Vote { digest, .. } if *digest == expected)),

@@ -2,7 +2,7 @@
 
 use gerrow_harness::DeviceMessage;
 use gerrow_protocol::message::{Command, LogEntry, Message, Outcome, Receipt};
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process};
+use gerrow_record::{CommandState, Event, FRAME_NS, Note, Process, reference};
 
 use crate::harness::*;
 
@@ -14,7 +14,7 @@ fn is_command_delivery(packet: &Packet) -> bool {
 fn execute_without_receipt() -> Aircraft {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| packet.sender == Process::CARGO && !matches!(packet.message, Message::Heartbeat(_)));
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 2000);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 2000);
     aircraft.wait_until(5, |aircraft| aircraft.history.list_executed_ids() == ["cargo"]);
     aircraft.clear_filters();
     aircraft
@@ -60,9 +60,9 @@ fn p2_actuator_that_restarts_empty_with_an_earlier_clock_does_not_execute_again(
 fn p3_successor_of_an_expired_command_waits_for_the_one_before() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| packet.receiver == Process::CARGO && is_command_delivery(packet));
-    aircraft.submit_command("c0", CommandAction::ReleaseCargo, None, 5000);
-    aircraft.submit_command("c1", CommandAction::RestartEngine, None, 100);
-    aircraft.submit_command("c2", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("c0", reference::RELEASE_CARGO, None, 5000);
+    aircraft.submit_command("c1", reference::RESTART_ENGINE, None, 100);
+    aircraft.submit_command("c2", reference::CUT_FUEL_VALVE, None, 10_000);
     aircraft.wait_for_state("c1", CommandState::Refused, 50);
     aircraft.run_frames(50);
     aircraft.clear_filters();
@@ -74,7 +74,7 @@ fn p3_successor_of_an_expired_command_waits_for_the_one_before() {
 fn p2_actuator_that_restarts_empty_does_not_close_what_it_executed() {
     let mut aircraft = execute_without_receipt();
     aircraft.restart_process(Process::CARGO, Disk::Empty);
-    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap()));
+    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap(), Some("day")));
     aircraft.run_frames(300);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
     assert_eq!(aircraft.history.discrete_actuation_count, 1);
@@ -85,15 +85,16 @@ fn p3_window_and_expiry_are_checked_again_after_a_slow_reply_of_the_device() {
     let mut aircraft = Aircraft::start_flying();
     let is_reply = |message: &DeviceMessage| matches!(message, DeviceMessage::Reply(..));
     aircraft.device_filter = Box::new(move |message| vec![i64::from(is_reply(message)) * 500 * MILLISECOND_NS]);
-    aircraft.submit_command("short", CommandAction::ReleaseCargo, None, 200);
+    aircraft.submit_command("short", reference::RELEASE_CARGO, None, 200);
     aircraft.wait_for_state("short", CommandState::Lost, 200);
     aircraft.run_frames(100);
+    let overrun_count = aircraft.history.count_notes(Note::IntentOverrun);
     // No later binding arrives during this query, so the window passes and the expiry does not.
     aircraft.release_cargo("long");
     aircraft.run_frames(1);
     aircraft.drop_packets(is_command_delivery);
     aircraft.run_frames(50);
-    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
+    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), overrun_count + 1);
     assert_eq!(aircraft.history.discrete_actuation_count, 0);
     aircraft.clear_filters();
     aircraft.device_filter = Box::new(|_| vec![0]);
@@ -128,8 +129,8 @@ fn p2_id_that_executed_with_another_value_keeps_that_value() {
         aircraft.set_altitude("climb", 3600.0);
         aircraft.run_frames(200);
         let record = aircraft.history.find_record("climb").unwrap();
-        assert_eq!((record.spec.value, record.state), (Some(3500.0), CommandState::Executed));
-        assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+        assert_eq!((record.spec.value, record.state), (3500.0.into(), CommandState::Executed));
+        assert_eq!(aircraft.get_applied_setpoints().altitude_m, 3500.0);
     }
 }
 
@@ -139,7 +140,7 @@ fn p2_forgotten_command_has_expired_before_the_next_boot_signs_or_refuses() {
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. } | Message::Inquiry { .. }));
     let mut previous: Option<Command> = None;
     for id in ["first", "second", "third"] {
-        aircraft.submit_new_id(id, CommandAction::ReleaseCargo);
+        aircraft.submit_new_id(id, reference::RELEASE_CARGO);
         aircraft.wait_for_state(id, CommandState::Sent, 100);
         let command = aircraft.history.find_record(id).and_then(|record| record.signed.clone()).unwrap().body;
         let frame = aircraft.get_frame();
@@ -161,7 +162,7 @@ fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_mark
         }
     });
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-    aircraft.submit_command("climb", CommandAction::SetAltitude, Some(3500.0), 4000);
+    aircraft.submit_command("climb", reference::SET_ALTITUDE, Some(3500.0), 4000);
     aircraft.wait_for_state("climb", CommandState::Executed, 100);
     aircraft.clear_filters();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
@@ -185,7 +186,8 @@ fn p3_lost_receipt_is_requested_within_half_a_frame_of_the_binding() {
     aircraft.set_altitude("climb", 3500.0);
     aircraft.run_for(4 * MILLISECOND_NS);
     assert_eq!(aircraft.history.list_executed_ids(), ["climb"]);
-    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Bound));
+    // The commit of a binding waits for the receipt.
+    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Sent));
     aircraft.run_for(FRAME_NS / 2 - MILLISECOND_NS);
     assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Executed));
 }
@@ -219,7 +221,7 @@ fn p3_receipt_that_only_one_channel_holds_releases_the_successor() {
         has_receipt && is_hidden
     });
     aircraft.release_cargo("c0");
-    aircraft.submit_command("c1", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("c1", reference::CUT_FUEL_VALVE, None, 10_000);
     aircraft.wait_until(10, |aircraft| aircraft.history.list_executed_ids() == ["c0", "c1"]);
 }
 
@@ -247,7 +249,7 @@ fn p3_closures_that_only_one_channel_holds_do_not_delay_the_successor() {
     cancelled_ids.into_iter().chain(["last"]).for_each(|id| aircraft.release_cargo(id));
     aircraft.run_frames(1);
     for id in cancelled_ids {
-        assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&id.parse().unwrap())));
+        assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&id.parse().unwrap(), Some("day"))));
     }
     aircraft.wait_for_state("last", CommandState::Executed, 5);
     assert_eq!(aircraft.history.list_executed_ids(), ["last"]);
@@ -265,7 +267,7 @@ fn p3_channel_relays_the_release_of_a_cancelled_command_s_successor() {
     });
     ["first", "second"].into_iter().for_each(|id| aircraft.release_cargo(id));
     aircraft.run_frames(2);
-    assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"first".parse().unwrap())));
+    assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"first".parse().unwrap(), Some("day"))));
     aircraft
         .wait_until(150, |aircraft| aircraft.history.count_events(|event| matches!(event, Event::Bound { .. })) > 0);
     // The next renewal would name no predecessor, but it can be 20 frames away.

@@ -1,7 +1,7 @@
 //! F1, F2 and F3, each at every point at which it can occur.
 
 use gerrow_protocol::message::Message;
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, reference};
 
 use crate::harness::*;
 
@@ -25,7 +25,7 @@ fn f1_pause_of_30_ms_costs_no_frame_and_excludes_no_channel() {
 
 #[test]
 fn f2_switchover_in_the_frame_of_a_command_loses_and_repeats_nothing() {
-    let actions = [(CommandAction::ReleaseCargo, None), (CommandAction::SetHeading, Some(180.0))];
+    let actions = [(reference::RELEASE_CARGO, None), (reference::SET_HEADING, Some(180.0))];
     for ((action, value), is_kill) in actions.into_iter().flat_map(|action| [(action, false), (action, true)]) {
         // From before the binding to after the receipt.
         for delay_ns in (0..80).map(|index| index * 50_000) {
@@ -72,9 +72,9 @@ fn f3_loss_of_1_percent_costs_no_frame_and_no_command() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_one_percent(0);
     for index in 0..100 {
-        let action = CommandAction::ALL[index % 6];
+        let action = Vec::from_iter(CommandAction::iter_all())[index % 6];
         aircraft.run_for(index as i64 * FRAME_NS / 100);
-        aircraft.submit_command(&index.to_string(), action, action.get_value_range().map(|_| 120.0), 10_000);
+        aircraft.submit_command(&index.to_string(), action, action.is_repeatable().then_some(120.0), 10_000);
         assert_eq!(aircraft.run_frames(30), 0);
         assert!(
             matches!(aircraft.history.count_frames_to_execution(&index.to_string()), Some(0..=5)),

@@ -2,7 +2,7 @@
 
 use gerrow_law::{Autopilot, AutopilotOutput, AutopilotSensors, ControlLaw, SensorFlags, Setpoints, create_law};
 use gerrow_protocol::message::Message;
-use gerrow_record::{CommandAction, CommandState, Process, RejectionCause, Topology};
+use gerrow_record::{CommandAction, CommandState, Process, RejectionCause, Topology, reference};
 
 use crate::harness::*;
 
@@ -73,20 +73,20 @@ fn wait_for_safe_state(aircraft: &mut Aircraft) {
 fn setpoint_on_which_the_law_fails_later_is_rolled_back_and_no_other() {
     for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
         let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw(0)));
-        execute_setpoint(&mut aircraft, "good", CommandAction::SetHeading, 120.0);
+        execute_setpoint(&mut aircraft, "good", reference::SET_HEADING, 120.0);
         aircraft.run_frames(30);
-        execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
-        execute_setpoint(&mut aircraft, "climb", CommandAction::SetAltitude, 3500.0);
+        execute_setpoint(&mut aircraft, "bad", reference::SET_HEADING, 210.0);
+        execute_setpoint(&mut aircraft, "climb", reference::SET_ALTITUDE, 3500.0);
         wait_for_safe_state(&mut aircraft);
         aircraft.wait_until(250, |aircraft| aircraft.is_flying());
         assert_eq!(aircraft.run_frames(200), 0);
-        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_record().setpoints;
+        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_setpoints();
         assert_eq!((heading_deg, altitude_m), (120.0, 3500.0));
         let rollbacks =
             aircraft.history.journal.iter().filter(|record| record.spec.id.as_str().starts_with("rollback-"));
         let outcomes: Vec<_> = rollbacks.map(|record| (record.spec.action, record.state)).collect();
         let expected =
-            [(CommandAction::SetAltitude, CommandState::Refused), (CommandAction::SetHeading, CommandState::Executed)];
+            [(reference::SET_ALTITUDE, CommandState::Refused), (reference::SET_HEADING, CommandState::Executed)];
         assert_eq!(outcomes, expected);
     }
 }
@@ -96,22 +96,22 @@ fn setpoint_is_rolled_back_after_a_restart_of_the_gateway_also_on_an_empty_disk(
     for disk in [Disk::Keep, Disk::Empty] {
         let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(0)));
         for (id, heading_deg) in [("old", 110.0), ("good", 120.0), ("bad", 210.0), ("repeated", 210.0)] {
-            execute_setpoint(&mut aircraft, id, CommandAction::SetHeading, heading_deg);
+            execute_setpoint(&mut aircraft, id, reference::SET_HEADING, heading_deg);
         }
         aircraft.kill_process(Process::GATEWAY);
         assert!(aircraft.run_frames(100) >= 50);
         aircraft.restart_process(Process::GATEWAY, disk);
         aircraft.wait_until(250, |aircraft| aircraft.is_flying());
         assert_eq!(aircraft.run_frames(200), 0);
-        assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+        assert_eq!(aircraft.get_applied_setpoints().heading_deg, 120.0);
     }
 }
 
 #[test]
 fn rollback_that_an_outage_has_closed_is_submitted_again() {
     let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(0)));
-    execute_setpoint(&mut aircraft, "good", CommandAction::SetHeading, 120.0);
-    execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
+    execute_setpoint(&mut aircraft, "good", reference::SET_HEADING, 120.0);
+    execute_setpoint(&mut aircraft, "bad", reference::SET_HEADING, 210.0);
     wait_for_safe_state(&mut aircraft);
     aircraft.run_frames(30);
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Sample(_)));
@@ -119,14 +119,14 @@ fn rollback_that_an_outage_has_closed_is_submitted_again() {
     aircraft.clear_filters();
     aircraft.wait_until(300, |aircraft| aircraft.is_flying());
     assert_eq!(aircraft.run_frames(100), 0);
-    assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+    assert_eq!(aircraft.get_applied_setpoints().heading_deg, 120.0);
 }
 
 #[test]
 fn p2_setpoint_is_not_rolled_back_after_a_failure_that_the_samples_caused() {
     for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
         let mut aircraft = Aircraft::start_with_law(topology, create_law(RestrictedLaw));
-        execute_setpoint(&mut aircraft, "harmless", CommandAction::SetHeading, 120.0);
+        execute_setpoint(&mut aircraft, "harmless", reference::SET_HEADING, 120.0);
         for (sensor_count, frame_count) in [(2, 20), (3, 80)] {
             aircraft.drop_packets(move |packet| {
                 Process::SENSORS[..sensor_count].contains(&packet.sender)
@@ -138,7 +138,7 @@ fn p2_setpoint_is_not_rolled_back_after_a_failure_that_the_samples_caused() {
         aircraft.clear_filters();
         aircraft.run_frames(20);
         assert_eq!(aircraft.run_frames(300), 0);
-        assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+        assert_eq!(aircraft.get_applied_setpoints().heading_deg, 120.0);
         assert!(aircraft.history.journal[1].state.is_final());
     }
 }
@@ -146,15 +146,15 @@ fn p2_setpoint_is_not_rolled_back_after_a_failure_that_the_samples_caused() {
 #[test]
 fn altitude_on_which_the_initialization_fails_is_rolled_back_although_an_airspeed_has_followed() {
     let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(RestrictedLaw));
-    execute_setpoint(&mut aircraft, "good", CommandAction::SetAltitude, 2000.0);
-    execute_setpoint(&mut aircraft, "bad", CommandAction::SetAltitude, 4200.0);
-    execute_setpoint(&mut aircraft, "faster", CommandAction::SetAirspeed, 155.0);
+    execute_setpoint(&mut aircraft, "good", reference::SET_ALTITUDE, 2000.0);
+    execute_setpoint(&mut aircraft, "bad", reference::SET_ALTITUDE, 4200.0);
+    execute_setpoint(&mut aircraft, "faster", reference::SET_AIRSPEED, 155.0);
     assert_eq!(aircraft.run_frames(50), 0);
     [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.pause_process(channel, 300 * MILLISECOND_NS));
     wait_for_safe_state(&mut aircraft);
     aircraft.wait_until(250, |aircraft| aircraft.is_flying());
     aircraft.run_frames(20);
-    let Setpoints { altitude_m, airspeed_m_s, .. } = aircraft.get_applied_record().setpoints;
+    let Setpoints { altitude_m, airspeed_m_s, .. } = aircraft.get_applied_setpoints();
     assert_eq!((altitude_m, airspeed_m_s), (2000.0, 155.0));
 }
 
@@ -172,9 +172,9 @@ fn check_late_failures(headings_deg: [f32; 2], check: impl Fn(&mut Aircraft, &st
         for frame_count in [1, 2, 20, 140] {
             for round_trip_ms in [0, 100, 600, 1200] {
                 let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw(frame_count)));
-                execute_setpoint(&mut aircraft, "previous", CommandAction::SetHeading, headings_deg[0]);
-                execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, headings_deg[1]);
-                execute_setpoint(&mut aircraft, "climb", CommandAction::SetAltitude, 3500.0);
+                execute_setpoint(&mut aircraft, "previous", reference::SET_HEADING, headings_deg[0]);
+                execute_setpoint(&mut aircraft, "bad", reference::SET_HEADING, headings_deg[1]);
+                execute_setpoint(&mut aircraft, "climb", reference::SET_ALTITUDE, 3500.0);
                 delay_ground_link(&mut aircraft, round_trip_ms);
                 check(
                     &mut aircraft,
@@ -190,7 +190,7 @@ fn setpoint_on_which_the_law_fails_just_after_each_reset_is_rolled_back() {
     check_late_failures([120.0, 210.0], |aircraft, case| {
         aircraft.run_frames(1400);
         assert_eq!(aircraft.run_frames(200), 0, "the law still fails: {case}");
-        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_record().setpoints;
+        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_setpoints();
         assert_eq!((heading_deg, altitude_m), (120.0, 3500.0), "{case}");
         assert!(aircraft.history.journal.iter().all(|record| record.state.is_final()), "{case}");
     });
@@ -201,11 +201,11 @@ fn correction_executes_although_each_epoch_ends_within_the_ground_round_trip() {
     // The law fails with the previous heading too, so no rollback executes.
     check_late_failures([215.0, 210.0], |aircraft, case| {
         aircraft.run_frames(600);
-        aircraft.submit_command("correction", CommandAction::SetHeading, Some(100.0), 10_000);
+        aircraft.submit_command("correction", reference::SET_HEADING, Some(100.0), 10_000);
         aircraft.run_frames(600);
         assert_eq!(aircraft.history.get_state("correction"), Some(CommandState::Executed), "{case}");
         assert_eq!(aircraft.run_frames(200), 0, "{case}");
-        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_record().setpoints;
+        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_setpoints();
         assert_eq!((heading_deg, altitude_m), (100.0, 3500.0), "{case}");
     });
 }
@@ -213,8 +213,8 @@ fn correction_executes_although_each_epoch_ends_within_the_ground_round_trip() {
 #[test]
 fn no_reset_is_withheld_for_setpoints_with_which_the_law_fails_too() {
     let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw(20)));
-    execute_setpoint(&mut aircraft, "previous", CommandAction::SetHeading, 215.0);
-    execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
+    execute_setpoint(&mut aircraft, "previous", reference::SET_HEADING, 215.0);
+    execute_setpoint(&mut aircraft, "bad", reference::SET_HEADING, 210.0);
     delay_ground_link(&mut aircraft, 600);
     for index in 0..20 {
         let missed_count = aircraft.run_frames(52);
@@ -229,7 +229,7 @@ fn no_reset_is_withheld_for_setpoints_with_which_the_law_fails_too() {
 #[test]
 fn p2_setpoint_is_not_rolled_back_after_failures_that_the_samples_caused_soon_after_each_reset() {
     let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(RestrictedLaw));
-    execute_setpoint(&mut aircraft, "harmless", CommandAction::SetHeading, 120.0);
+    execute_setpoint(&mut aircraft, "harmless", reference::SET_HEADING, 120.0);
     for _ in 0..15 {
         aircraft.drop_packets(|packet| {
             Process::SENSORS[..2].contains(&packet.sender) && matches!(packet.message, Message::Sample(_))
@@ -240,7 +240,7 @@ fn p2_setpoint_is_not_rolled_back_after_failures_that_the_samples_caused_soon_af
         assert_eq!(aircraft.run_frames(30), 0);
     }
     assert_eq!(aircraft.run_frames(300), 0);
-    assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+    assert_eq!(aircraft.get_applied_setpoints().heading_deg, 120.0);
     assert_eq!(aircraft.history.journal[1].state, CommandState::Refused);
 }
 
@@ -249,17 +249,17 @@ fn operator_s_setpoint_ends_the_safe_state_of_a_failing_law_or_is_refused_within
     for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
         let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw(0)));
         // The law fails with the previous heading too, so no rollback executes.
-        execute_setpoint(&mut aircraft, "previous", CommandAction::SetHeading, 215.0);
-        execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
+        execute_setpoint(&mut aircraft, "previous", reference::SET_HEADING, 215.0);
+        execute_setpoint(&mut aircraft, "bad", reference::SET_HEADING, 210.0);
         aircraft.kill_process(Process::GATEWAY);
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         assert!(aircraft.run_frames(300) >= 250);
-        aircraft.submit_command("no better", CommandAction::SetHeading, Some(205.0), 10_000);
+        aircraft.submit_command("no better", reference::SET_HEADING, Some(205.0), 10_000);
         aircraft.wait_for_state("no better", CommandState::Refused, 100);
         assert_eq!(aircraft.history.find_record("no better").unwrap().rejection_cause, Some(RejectionCause::LawFailed));
-        execute_setpoint(&mut aircraft, "correction", CommandAction::SetHeading, 100.0);
+        execute_setpoint(&mut aircraft, "correction", reference::SET_HEADING, 100.0);
         assert_eq!(aircraft.run_frames(100), 0);
-        assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 100.0);
+        assert_eq!(aircraft.get_applied_setpoints().heading_deg, 100.0);
     }
 }
 
@@ -267,7 +267,7 @@ fn operator_s_setpoint_ends_the_safe_state_of_a_failing_law_or_is_refused_within
 fn p5_setpoint_that_crashes_every_channel_is_refused_and_not_sent_again() {
     let mut aircraft = Aircraft::start_with_lanes();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
-    aircraft.submit_command("fatal", CommandAction::SetHeading, Some(180.0), 10_000);
+    aircraft.submit_command("fatal", reference::SET_HEADING, Some(180.0), 10_000);
     aircraft.set_altitude("next", 3500.0);
     aircraft.run_frames(1);
     Process::CHANNELS.into_iter().for_each(|channel| aircraft.kill_process(channel));

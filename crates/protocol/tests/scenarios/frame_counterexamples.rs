@@ -3,7 +3,7 @@
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::{CertifiedRecord, Delivery, FrameRecord, LaneState, Lock, Message, Proof, Sample, Vote};
 use gerrow_protocol::node::TrafficClass;
-use gerrow_record::{CommandAction, CommandState, Digest, Event, FRAME_NS, Note, Process, Refusal};
+use gerrow_record::{CommandState, Digest, Event, FRAME_NS, Note, Process, Refusal, reference};
 
 use crate::harness::*;
 
@@ -67,7 +67,7 @@ fn p1_sensor_with_three_values_that_cannot_be_relayed_costs_no_frame() {
         dead_channel.into_iter().for_each(|channel| aircraft.kill_process(channel));
         send_three_sample_values(&mut aircraft);
         assert_eq!(aircraft.run_frames(100), 0);
-        assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
+        assert!(!aircraft.get_applied_record().inputs.samples.has_sensor(2));
         assert!(!Process::CHANNELS.into_iter().any(|channel| aircraft.history.is_excluded_ever(channel)));
     }
 }
@@ -163,7 +163,7 @@ fn p5_first_record_certified_in_the_safe_state_does_not_erase_the_setpoints() {
     aircraft.restart_process(CHANNEL_A, Disk::Empty);
     aircraft.restart_process(CHANNEL_C, Disk::Empty);
     aircraft.wait_until(50, |aircraft| aircraft.is_flying());
-    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 4000.0);
+    assert_eq!(aircraft.get_applied_setpoints().altitude_m, 4000.0);
 }
 
 #[test]
@@ -191,14 +191,15 @@ fn p4_actuator_that_restarts_within_a_frame_does_not_apply_it_again() {
 fn p1_liar_cannot_forge_the_lock_of_a_restarted_lane() {
     let mut aircraft = start_at_altitude(4000.0);
     let mut record = aircraft.get_applied_record();
-    (record.frame, record.setpoints.altitude_m) = (record.frame + 1, 100.0);
+    record.frame = record.frame + 1;
+    record.setpoints.set_value(0, &100.0.into());
     let lock = CertifiedRecord { digest: record.compute_digest(), record, controller: 0 };
     let forgery = Message::LaneState(Box::new(LaneState { lock: Lock::Chosen(lock), ..LaneState::default() }));
     aircraft.kill_process(Process::GATEWAY);
     aircraft.restart_process(Process::SURFACES, Disk::Empty);
     aircraft.send_message(CHANNEL_C, Process::SURFACES, forgery);
     aircraft.wait_until(50, |aircraft| aircraft.is_flying());
-    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 4000.0);
+    assert_eq!(aircraft.get_applied_setpoints().altitude_m, 4000.0);
 }
 
 /// Makes `CHANNEL_C` echo each vote of `CHANNEL_A` with an invalid tag, and asserts that `surfaces` refuses a
@@ -284,7 +285,15 @@ fn p1_invalid_number_that_reaches_all_three_channels_stops_none() {
                 *sample = Sample::new(get_keys(SENSOR), sample.frame, sample.values.clone());
             }
         });
-        aircraft.submit_command("invalid", CommandAction::SetAltitude, Some(invalid_value), 200);
+        aircraft.submit_command("invalid", reference::SET_ALTITUDE, Some(invalid_value), 200);
+        // The gateway rejects the value, so only a direct call of its state machine signs it.
+        let spec = gerrow_record::CommandSpec {
+            id: "invalid".parse().unwrap(),
+            action: reference::SET_ALTITUDE,
+            value: invalid_value.into(),
+        };
+        let submission = gerrow_uplink::Submission::new(spec, 200, aircraft.get_frame_time_ns() as u64 / 1_000_000);
+        aircraft.call_gateway(|uplink, local_ns| uplink.submit_command(local_ns, submission)).unwrap();
         aircraft.set_altitude("valid", 3500.0);
         assert_eq!(aircraft.run_frames(50), 0, "value {invalid_value}");
         assert_eq!(aircraft.history.list_executed_ids(), ["valid"]);
@@ -341,7 +350,7 @@ fn p1_channel_that_omits_a_restarted_sensor_cannot_keep_it_out() {
         aircraft.run_frames(2);
         for _ in 0..100 {
             assert_eq!(aircraft.run_frames(1), 0);
-            assert!(aircraft.get_applied_record().inputs.samples[2].is_some(), "{liar}");
+            assert!(aircraft.get_applied_record().inputs.samples.has_sensor(2), "{liar}");
         }
     }
 }

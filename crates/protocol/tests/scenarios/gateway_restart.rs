@@ -1,8 +1,8 @@
 //! P2 and P3: what a gateway may conclude from a stale or empty journal.
 
 use gerrow_harness::Request;
-use gerrow_protocol::message::{Message, Release};
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, FRAME_NS, Process, Topology};
+use gerrow_protocol::message::{Message, SettledBelow};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, FRAME_NS, Process, Topology, reference};
 
 use crate::harness::*;
 
@@ -18,13 +18,17 @@ fn p2_executed_command_that_a_stale_journal_shows_as_queued_is_not_refused() {
         (&[second], CommandState::Executed),
         (&[first, second], CommandState::Unknown),
     ];
-    let actions = [CommandAction::ReleaseCargo, CommandAction::SetHeading];
+    let actions = [reference::RELEASE_CARGO, reference::SET_HEADING];
     for (action, (erased, expected)) in actions.into_iter().flat_map(|action| cases.map(|case| (action, case))) {
         let mut aircraft = Aircraft::start_flying();
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-        let spec =
-            CommandSpec { id: "command".parse().unwrap(), action, value: action.get_value_range().map(|_| 90.0) };
-        aircraft.submit_request(Request { spec, ttl_ms: 10_000, is_new_id: true });
+        aircraft.run_frames(1);
+        let spec = CommandSpec {
+            id: "command".parse().unwrap(),
+            action,
+            value: action.is_repeatable().then_some(90.0).into(),
+        };
+        aircraft.submit_request(Request { spec, table: None, ttl_ms: 10_000, is_new_id: true });
         let backup = aircraft.back_up_journal();
         aircraft.wait_for_state("command", CommandState::Executed, 100);
         erased.iter().for_each(|&controller| aircraft.restart_process(controller, Disk::Empty));
@@ -79,8 +83,8 @@ fn p2_typed_id_needs_only_one_of_the_second_controller_and_another_actuator() {
 #[test]
 fn p2_kept_journal_locks_out_no_typed_id_whatever_the_aircraft_has_lost() {
     let mut aircraft = Aircraft::start_flying();
-    for (index, action) in CommandAction::ALL.into_iter().cycle().take(8).enumerate() {
-        aircraft.submit_command(&index.to_string(), action, action.get_value_range().map(|_| 150.0), 10_000);
+    for (index, action) in CommandAction::iter_all().cycle().take(8).enumerate() {
+        aircraft.submit_command(&index.to_string(), action, action.is_repeatable().then_some(150.0), 10_000);
         aircraft.wait_for_state(&index.to_string(), CommandState::Executed, 110);
         aircraft.world.restart_discrete_devices((index % 2 == 0).then(Default::default));
         Topology::ONE_LANE.iter_onboard().for_each(|process| aircraft.restart_process(process, Disk::Empty));
@@ -99,12 +103,12 @@ fn p2_higher_numbers_of_a_forgotten_boot_do_not_close_new_commands() {
     let command = gerrow_protocol::message::SignedCommand::new(get_keys(Process::GATEWAY), command.body);
     for channel in [CHANNEL_A, CHANNEL_B] {
         let settled_below = command.body.sequence;
-        let release = Release::new(get_keys(Process::GATEWAY), settled_below);
-        aircraft.send_message(Process::GATEWAY, channel, Message::Uplink { command: command.clone(), release });
+        let settled_below = SettledBelow::new(get_keys(Process::GATEWAY), settled_below);
+        aircraft.send_message(Process::GATEWAY, channel, Message::Uplink { command: command.clone(), settled_below });
     }
     aircraft.clear_filters();
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-    aircraft.submit_new_id("cut", CommandAction::CutFuelValve);
+    aircraft.submit_new_id("cut", reference::CUT_FUEL_VALVE);
     aircraft.wait_for_state("cut", CommandState::Executed, 100);
 }
 
@@ -112,7 +116,7 @@ fn p2_higher_numbers_of_a_forgotten_boot_do_not_close_new_commands() {
 fn p2_closure_of_one_record_of_an_id_does_not_hide_the_execution_of_another() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| is_uplink(packet) || matches!(packet.message, Message::Records(_)));
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 200);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 200);
     let backup = aircraft.back_up_journal();
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.clear_filters();
@@ -149,14 +153,14 @@ fn p2_closure_for_one_boot_does_not_hide_the_execution_by_the_next() {
 
 #[test]
 fn p2_delayed_closure_of_a_forgotten_boot_does_not_move_the_mark() {
-    for action in [CommandAction::ReleaseCargo, CommandAction::SetHeading] {
+    for action in [reference::RELEASE_CARGO, reference::SET_HEADING] {
         let mut aircraft = Aircraft::start_flying();
         aircraft.drop_packets(|packet| matches!(packet.message, Message::MarkRequest { .. } | Message::Records(_)));
-        aircraft.submit_command("refused", action, action.get_value_range().map(|_| 90.0), 0);
+        aircraft.submit_command("refused", action, action.is_repeatable().then_some(90.0), 0);
         let mut closure = aircraft.find_packet(|packet| matches!(packet.message, Message::MarkRequest { .. }));
-        let Message::MarkRequest { closure: Some((mark, _)), .. } = &mut closure.message else { panic!("no closure") };
+        let Message::MarkRequest { raise: Some(raise), .. } = &mut closure.message else { panic!("no closure") };
         // As when that boot's numbers were higher than the next one's.
-        mark.sequence.0 += 1 << 40;
+        raise.record.sequence.0 += 1 << 40;
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);
         aircraft.clear_filters();
         aircraft.run_frames(100);
@@ -191,7 +195,7 @@ fn p2_reordered_pages_do_not_delay_the_import() {
 #[test]
 fn p2_retry_does_not_execute_after_every_copy_of_its_outcome_is_lost() {
     for (action, value, ttl_ms) in
-        [(CommandAction::SetAltitude, Some(3500.0), 10_000), (CommandAction::CutFuelValve, None, 0)]
+        [(reference::SET_ALTITUDE, Some(3500.0), 10_000), (reference::CUT_FUEL_VALVE, None, 0)]
     {
         let mut aircraft = Aircraft::start_flying();
         aircraft.submit_command("command", action, value, ttl_ms);
@@ -211,7 +215,8 @@ fn p2_retry_does_not_execute_after_every_copy_of_its_outcome_is_lost() {
 fn p3_second_boot_on_a_stale_journal_does_not_resume_an_overtaken_command() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    aircraft.submit_new_id("earlier", CommandAction::ReleaseCargo);
+    aircraft.run_frames(1);
+    aircraft.submit_new_id("earlier", reference::RELEASE_CARGO);
     let backup = aircraft.back_up_journal();
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.set_altitude("later", 2500.0);
@@ -230,18 +235,21 @@ fn p3_second_boot_on_a_stale_journal_does_not_resume_an_overtaken_command() {
 
 #[test]
 fn p2_open_command_executes_once_after_a_restart_of_the_gateway_and_its_actuator() {
-    for action in [CommandAction::CutFuelValve, CommandAction::SetHeading] {
+    for action in [reference::CUT_FUEL_VALVE, reference::SET_HEADING] {
         let mut aircraft = Aircraft::start_flying();
         aircraft.run_frames(150);
         aircraft.drop_packets(is_uplink);
-        aircraft.submit_command("command", action, action.get_value_range().map(|_| 90.0), 60_000);
+        aircraft.submit_command("command", action, action.is_repeatable().then_some(90.0), 60_000);
         aircraft.run_frames(2);
         let backup = aircraft.back_up_journal();
         // The second start is on a journal that still has the command as open.
-        for _ in 0..2 {
+        for is_restored in [false, true] {
             aircraft.world.start_surface(gerrow_harness::SurfaceRestart::Killed);
             aircraft.restart_process(action.get_actuator(), Disk::Keep);
-            aircraft.restore_journal(backup.clone());
+            match is_restored {
+                true => aircraft.restore_journal(backup.clone()),
+                false => aircraft.restart_process(Process::GATEWAY, Disk::Keep),
+            }
             aircraft.clear_filters();
             aircraft.wait_for_state("command", CommandState::Executed, 200);
             aircraft.run_frames(100);
@@ -253,7 +261,7 @@ fn p2_open_command_executes_once_after_a_restart_of_the_gateway_and_its_actuator
 /// Keeps a command for `action` open, and restarts the gateway after each of `frame_counts`.
 fn assert_open_command_resumes(aircraft: &mut Aircraft, action: CommandAction, frame_counts: &[u64]) {
     aircraft.drop_packets(is_uplink);
-    aircraft.submit_command("command", action, action.get_value_range().map(|_| 90.0), 60_000);
+    aircraft.submit_command("command", action, action.is_repeatable().then_some(90.0), 60_000);
     for &frame_count in frame_counts {
         aircraft.run_frames(frame_count);
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
@@ -267,7 +275,7 @@ fn assert_open_command_resumes(aircraft: &mut Aircraft, action: CommandAction, f
 
 #[test]
 fn p2_periodic_closure_does_not_prevent_the_resumption_of_an_open_command() {
-    for action in [CommandAction::CutFuelValve, CommandAction::SetHeading] {
+    for action in [reference::CUT_FUEL_VALVE, reference::SET_HEADING] {
         let mut aircraft = Aircraft::start_flying();
         aircraft.run_frames(150);
         assert_open_command_resumes(&mut aircraft, action, &[600, 150]);
@@ -276,14 +284,14 @@ fn p2_periodic_closure_does_not_prevent_the_resumption_of_an_open_command() {
 
 #[test]
 fn p2_retransmitted_closure_does_not_prevent_the_resumption_of_a_later_command() {
-    for action in [CommandAction::CutFuelValve, CommandAction::SetHeading] {
+    for action in [reference::CUT_FUEL_VALVE, reference::SET_HEADING] {
         let mut aircraft = Aircraft::start_flying();
         aircraft.run_frames(150);
         aircraft.drop_packets(|packet| matches!(packet.message, Message::MarkReply { .. }));
         aircraft.traffic.clear();
         let is_closure = |packet: &Packet| {
             packet.receiver == action.get_actuator()
-                && matches!(packet.message, Message::MarkRequest { closure: Some(_), .. })
+                && matches!(packet.message, Message::MarkRequest { raise: Some(_), .. })
         };
         aircraft.wait_until(510, |aircraft| aircraft.traffic.drain(..).any(|packet| is_closure(&packet)));
         assert_open_command_resumes(&mut aircraft, action, &[5]);
@@ -295,11 +303,11 @@ fn p2_device_that_loses_its_memory_gets_a_closure_although_a_command_is_open() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.run_frames(150);
     aircraft.drop_packets(is_uplink);
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 60_000);
+    aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 60_000);
     aircraft.world.restart_discrete_devices(Some(Default::default()));
     aircraft.traffic.clear();
     aircraft.run_frames(530);
-    let is_closure = |packet: &Packet| matches!(packet.message, Message::MarkRequest { closure: Some(_), .. });
+    let is_closure = |packet: &Packet| matches!(packet.message, Message::MarkRequest { raise: Some(_), .. });
     assert!(aircraft.traffic.iter().any(|packet| packet.receiver == Process::FUEL && is_closure(packet)));
 }
 
@@ -316,7 +324,7 @@ fn p2_first_command_executes_after_four_restarts_that_the_gateway_saw_and_many_t
     aircraft.run_frames(200);
     (0..4).for_each(|_| restart_actuator(&mut aircraft));
     aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
-    aircraft.submit_new_id("cargo", CommandAction::ReleaseCargo);
+    aircraft.submit_new_id("cargo", reference::RELEASE_CARGO);
     (0..9).for_each(|_| restart_actuator(&mut aircraft));
     aircraft.clear_filters();
     aircraft.wait_for_state("cargo", CommandState::Executed, 150);
@@ -327,11 +335,11 @@ fn restore_backup_after_cancellation(has_actuator_restarted: bool, is_log_unread
     let mut aircraft = Aircraft::start_flying();
     aircraft.run_frames(150);
     aircraft.drop_packets(|packet| packet.receiver == Process::CARGO);
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 100_000);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 100_000);
     aircraft.run_frames(2);
     let backup = aircraft.back_up_journal();
     aircraft.drop_packets(move |packet| is_log_unread && packet.involves_process(Process::CONTROLLERS[0]));
-    assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap())));
+    assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap(), Some("day"))));
     aircraft.run_frames(20);
     aircraft.kill_process(Process::GATEWAY);
     // The channels forget the withdrawal, after its last version has expired.
@@ -373,7 +381,7 @@ fn p2_open_command_executes_after_a_gateway_restart_with_one_controller_down() {
     aircraft.run_frames(150);
     aircraft.kill_process(Process::CONTROLLERS[1]);
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 100_000);
+    aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 100_000);
     aircraft.run_frames(2);
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
     // The version from before the restart expires.
@@ -383,9 +391,7 @@ fn p2_open_command_executes_after_a_gateway_restart_with_one_controller_down() {
     assert_eq!(aircraft.history.get_state("cut"), Some(CommandState::Executed));
 }
 
-/// An expected failure (journal/bug-327-cancellation-in-unread-log.md).
 #[test]
-#[should_panic(expected = "the cancelled command has executed")]
 fn p2_cancellation_in_an_unread_log_holds_for_the_same_boot() {
     check_cancellation_in_unread_log(false);
 }
@@ -397,8 +403,8 @@ fn closed_setpoint_that_no_controller_can_store_does_not_narrow_the_envelope() {
     aircraft.drop_packets(
         |packet| matches!(&packet.message, Message::Uplink { command, .. } if command.body.spec.id.as_str() == "climb"),
     );
-    aircraft.submit_command("climb", CommandAction::SetAltitude, Some(9000.0), 500);
+    aircraft.submit_command("climb", reference::SET_ALTITUDE, Some(9000.0), 500);
     aircraft.wait_for_state("climb", CommandState::Unknown, 300);
-    aircraft.submit_command("slow", CommandAction::SetAirspeed, Some(110.0), 10_000);
+    aircraft.submit_command("slow", reference::SET_AIRSPEED, Some(110.0), 10_000);
     aircraft.wait_for_state("slow", CommandState::Executed, 20);
 }

@@ -2,8 +2,8 @@
 
 use gerrow_harness::{Request, SurfaceRestart};
 use gerrow_protocol::message::Message;
-use gerrow_protocol::uplink::GapCause;
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Process, RejectionCause};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Process, RejectionCause, reference};
+use gerrow_uplink::GapCause;
 
 use crate::harness::*;
 
@@ -30,7 +30,9 @@ fn count_signatures(aircraft: &Aircraft, id: &str) -> usize {
 
 fn has_missing_record(aircraft: &mut Aircraft, actuator: Process) -> bool {
     let gap = aircraft.find_gap(actuator);
-    gap.is_some_and(|gap| matches!(gap.cause, GapCause::RecordMissing { .. }) && !gap.is_progressing)
+    gap.is_some_and(|gap| {
+        matches!(gap.cause, GapCause::MarkUnproven | GapCause::RecordMissing { .. }) && !gap.is_progressing
+    })
 }
 
 /// Returns an aircraft that refused `cargo` while two channels were paused.
@@ -70,11 +72,12 @@ pub fn refuse_commands(aircraft: &mut Aircraft, action: CommandAction, count: us
         let spec = CommandSpec {
             id: index.to_string().parse().unwrap(),
             action,
-            value: action.get_value_range().map(|_| 100.0),
+            value: action.is_repeatable().then_some(100.0).into(),
         };
-        aircraft.world.submit_command(Request { spec, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
+        aircraft.world.submit_command(Request { spec, table: None, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
         if index % 200 == 199 {
-            aircraft.run_frames(1);
+            // The gateway admits 500 requests a second.
+            aircraft.run_frames(20);
             aircraft.traffic.clear();
         }
     }
@@ -102,7 +105,7 @@ fn p2_generated_id_that_forks_a_stale_chain_hides_no_execution_from_the_next_boo
     aircraft.world.restart_discrete_devices(Some(devices));
     aircraft.restore_journal(journal);
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Heads { .. }));
-    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    aircraft.submit_new_id("generated", reference::RELEASE_CARGO);
     aircraft.wait_for_state("generated", CommandState::Executed, 100);
     aircraft.clear_filters();
     aircraft.wait_for_state("old", CommandState::Executed, 20);
@@ -165,12 +168,14 @@ fn p2_id_without_proof_is_not_stored_and_its_retry_gets_its_true_outcome() {
     aircraft.run_frames(20);
     aircraft.pause_process(SECOND_CONTROLLER, 8000 * MILLISECOND_NS);
     [Process::GATEWAY, FIRST_CONTROLLER].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Empty));
-    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    aircraft.submit_new_id("generated", reference::RELEASE_CARGO);
     aircraft.release_cargo("old");
     aircraft.wait_for_state("generated", CommandState::Executed, 100);
     aircraft.run_frames(200);
     let cause = aircraft.find_gap(Process::CARGO).map(|gap| gap.cause);
-    assert!(matches!(cause, Some(GapCause::ControllerUnheard { .. })) && aircraft.history.find_record("old").is_none());
+    assert!(
+        matches!(cause, Some(GapCause::ControllerUnresponsive { .. })) && aircraft.history.find_record("old").is_none()
+    );
     aircraft.wait_for_state("old", CommandState::Executed, 150);
     aircraft.release_cargo("typed");
     aircraft.wait_for_state("typed", CommandState::Executed, 10);
@@ -180,12 +185,13 @@ fn p2_id_without_proof_is_not_stored_and_its_retry_gets_its_true_outcome() {
 #[test]
 fn p2_mark_keeps_an_id_from_executing_again_until_an_operator_waives_the_gap() {
     for (action, ttl_ms) in
-        [(CommandAction::ReleaseCargo, 0), (CommandAction::ReleaseCargo, 9000), (CommandAction::SetHeading, 9000)]
+        [(reference::RELEASE_CARGO, 0), (reference::RELEASE_CARGO, 9000), (reference::SET_HEADING, 9000)]
     {
         let (mut aircraft, actuator) = (Aircraft::start_flying(), action.get_actuator());
         let submit = |aircraft: &mut Aircraft, id: &str, ttl_ms, is_new_id| {
-            let spec = CommandSpec { id: id.parse().unwrap(), action, value: action.get_value_range().map(|_| 90.0) };
-            aircraft.submit_request(Request { spec, ttl_ms, is_new_id });
+            let spec =
+                CommandSpec { id: id.parse().unwrap(), action, value: action.is_repeatable().then_some(90.0).into() };
+            aircraft.submit_request(Request { spec, table: None, ttl_ms, is_new_id });
         };
         submit(&mut aircraft, "old", ttl_ms, false);
         aircraft.run_frames(20);
@@ -222,8 +228,9 @@ fn p2_refusal_outlives_the_machine_of_the_gateway() {
 fn p2_refused_id_is_not_signed_after_a_power_loss_of_the_aircraft_during_a_slow_fsync() {
     let mut aircraft = Aircraft::start_flying();
     Process::CONTROLLERS.into_iter().for_each(|process| aircraft.get_host(process).fsync_ns = 1000 * MILLISECOND_NS);
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
-    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 0);
+    // The verdict arrives during the fsync of the refusal record, and needs the next one.
+    aircraft.wait_for_state("cargo", CommandState::Refused, 110);
     aircraft.world.restart_discrete_devices(None);
     for process in [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::CARGO] {
         aircraft.restart_process(process, Disk::Keep);
@@ -284,7 +291,7 @@ fn p2_refusal_is_not_final_while_only_one_disk_has_it() {
         aircraft.start_all();
         aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
         aircraft.run_frames(50);
-        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 500);
+        aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 500);
         aircraft.run_frames(150);
         assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Unknown));
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
@@ -333,13 +340,13 @@ fn controller_records_no_confirmation_for_the_entries_of_a_refill() {
 fn p2_generated_fuel_cut_waits_for_no_import_and_a_kept_journal_fetches_nothing() {
     const RECORD_COUNT: usize = 4000;
     let mut aircraft = Aircraft::start_flying();
-    refuse_commands(&mut aircraft, CommandAction::CutFuelValve, RECORD_COUNT);
+    refuse_commands(&mut aircraft, reference::CUT_FUEL_VALVE, RECORD_COUNT);
     aircraft.rewrite_packets(|packet| {
         packet.delay_ns += i64::from(packet.receiver == Process::GATEWAY) * 90 * MILLISECOND_NS
     });
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-    aircraft.submit_new_id("generated", CommandAction::CutFuelValve);
-    aircraft.submit_command("0", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_new_id("generated", reference::CUT_FUEL_VALVE);
+    aircraft.submit_command("0", reference::CUT_FUEL_VALVE, None, 10_000);
     aircraft.wait_for_state("generated", CommandState::Executed, 105);
     aircraft.run_frames(160);
     assert!(aircraft.find_gap(Process::FUEL).is_some_and(|gap| gap.is_progressing));
@@ -365,9 +372,9 @@ fn p2_setpoint_that_only_a_controller_remembers_is_acknowledged_and_restored() {
         aircraft.restart_process(process, Disk::Empty);
     }
     aircraft.run_frames(80);
-    assert_ne!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+    assert_ne!(aircraft.get_applied_setpoints().altitude_m, 3500.0);
     aircraft.wait_for_state("climb", CommandState::Executed, 20);
-    aircraft.wait_until(50, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);
+    aircraft.wait_until(50, |aircraft| aircraft.get_applied_setpoints().altitude_m == 3500.0);
 }
 
 #[test]
@@ -379,7 +386,7 @@ fn p2_setpoint_that_only_the_surface_remembers_stays_in_force_and_is_neither_ref
         aircraft.restart_process(process, Disk::Empty);
     }
     aircraft.wait_until(50, |aircraft| aircraft.is_flying());
-    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+    assert_eq!(aircraft.get_applied_setpoints().altitude_m, 3500.0);
     aircraft.set_altitude("climb", 3500.0);
     aircraft.run_frames(650);
     assert_eq!((aircraft.history.get_state("climb"), count_signatures(&aircraft, "climb")), (None, 1));
@@ -391,7 +398,7 @@ fn p2_single_gateway_shows_a_refusal_only_once_a_controller_holds_it() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.run_frames(100);
     aircraft.drop_packets(|packet| packet.sender == Process::GATEWAY && matches!(packet.message, Message::Records(_)));
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 0);
     aircraft.run_frames(50);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
     aircraft.clear_filters();
@@ -407,7 +414,7 @@ fn p2_refusal_waits_under_1_s_for_a_controller_that_never_takes_it() {
     aircraft.drop_packets(|packet| {
         packet.involves_process(SECOND_CONTROLLER) && matches!(packet.message, Message::Records(_))
     });
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 0);
     aircraft.run_frames(10);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
     aircraft.wait_for_state("cargo", CommandState::Refused, 40);
@@ -421,7 +428,7 @@ fn p2_blank_device_needs_both_controllers_however_long_one_is_cut_off() {
     aircraft
         .drop_packets(|packet| packet.involves_process(Process::GATEWAY) && packet.involves_process(SECOND_CONTROLLER));
     replace_machine(&mut aircraft);
-    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    aircraft.submit_new_id("generated", reference::RELEASE_CARGO);
     // The second boot reads the mark that the first has raised.
     for _ in 0..2 {
         aircraft.release_cargo("cargo");
@@ -464,10 +471,12 @@ fn p2_stale_device_needs_both_controllers_until_a_closure_proves_its_mark() {
     aircraft.run_frames(100);
     aircraft
         .drop_packets(|packet| packet.involves_process(Process::GATEWAY) && packet.involves_process(SECOND_CONTROLLER));
+    aircraft.kill_process(Process::GATEWAY);
+    aircraft.world.start_surface(SurfaceRestart::PowerLost { lost_count: 0 });
+    aircraft.run_for(MILLISECOND_NS);
     aircraft.world.restart_discrete_devices(Some(devices));
     // A restart with current memory must not make the stale mark proven.
     aircraft.world.restart_discrete_devices(None);
-    aircraft.world.start_surface(SurfaceRestart::PowerLost { lost_count: 0 });
     aircraft.restart_process(FIRST_CONTROLLER, Disk::Empty);
     aircraft.restore_journal(journal);
     aircraft.release_cargo("cargo");
@@ -504,7 +513,7 @@ fn p2_gateway_that_has_read_one_controller_does_not_prove_a_mark_for_the_next() 
         aircraft.world.restart_discrete_devices(Some(if is_blank { Default::default() } else { devices }));
         aircraft.restart_process(FIRST_CONTROLLER, Disk::Empty);
         aircraft.restore_journal(journal);
-        aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+        aircraft.submit_new_id("generated", reference::RELEASE_CARGO);
         aircraft.run_frames(700);
         // The gap is lost with this journal, so only the device can show it again.
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);
@@ -524,7 +533,7 @@ fn p2_refusal_waits_for_an_unheard_controller_while_the_aircraft_flies() {
         packet.involves_process(Process::GATEWAY) && Process::CONTROLLERS.iter().any(|&c| packet.involves_process(c))
     });
     aircraft.run_frames(100);
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 0);
     aircraft.run_frames(150);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Unknown));
     aircraft.clear_filters();
@@ -540,9 +549,12 @@ fn p2_copies_of_a_burst_of_refusals_stay_below_the_burst_that_a_controller_mutes
     let mut aircraft = Aircraft::start_flying();
     aircraft.traffic.clear();
     for index in 0..800 {
-        let spec =
-            CommandSpec { id: format!("{index}").parse().unwrap(), action: CommandAction::CutFuelValve, value: None };
-        aircraft.world.submit_command(Request { spec, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
+        let spec = CommandSpec {
+            id: format!("{index}").parse().unwrap(),
+            action: reference::CUT_FUEL_VALVE,
+            value: <_>::default(),
+        };
+        aircraft.world.submit_command(Request { spec, table: None, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
     }
     aircraft.wait_for_state("799", CommandState::Refused, 10);
     let is_copy = |packet: &&Packet| (packet.sender, packet.receiver) == (Process::GATEWAY, FIRST_CONTROLLER);
@@ -553,7 +565,7 @@ fn p2_copies_of_a_burst_of_refusals_stay_below_the_burst_that_a_controller_mutes
 #[test]
 fn p2_closure_from_before_the_start_of_a_stale_device_does_not_prove_its_mark() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.submit_command("refused", CommandAction::ReleaseCargo, None, 0);
+    aircraft.submit_command("refused", reference::RELEASE_CARGO, None, 0);
     aircraft.wait_for_state("refused", CommandState::Refused, 10);
     let closure = aircraft.find_packet(|packet| {
         packet.receiver == Process::CARGO && matches!(packet.message, Message::MarkRequest { .. })
@@ -566,11 +578,8 @@ fn p2_closure_from_before_the_start_of_a_stale_device_does_not_prove_its_mark() 
     aircraft.world.restart_discrete_devices(Some(devices));
     aircraft.restart_process(FIRST_CONTROLLER, Disk::Empty);
     aircraft.restore_journal(journal);
-    // The first copy gets the actuator a current fencing token.
-    for _ in 0..2 {
-        aircraft.send_packet(closure.clone());
-        aircraft.run_frames(1);
-    }
+    aircraft.send_packet(closure);
+    aircraft.run_frames(2);
     aircraft.release_cargo("cargo");
     aircraft.run_frames(400);
     assert_eq!(aircraft.history.list_executed_ids(), ["cargo"]);
@@ -594,7 +603,7 @@ fn p2_setpoint_of_a_stale_journal_is_not_refused_after_it_has_executed_in_a_forg
     aircraft.run_frames(50);
     aircraft.world.devices.surface_host.fsync_ns = 1000 * MILLISECOND_NS;
     aircraft.clear_filters();
-    aircraft.wait_until(40, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);
+    aircraft.wait_until(40, |aircraft| aircraft.get_applied_setpoints().altitude_m == 3500.0);
     aircraft.world.devices.surface_host.fsync_ns = MILLISECOND_NS;
     aircraft.world.start_surface(SurfaceRestart::PowerLost { lost_count: 0 });
     aircraft.restore_journal(journal);
@@ -635,7 +644,7 @@ fn p2_command_of_a_backup_is_not_refused_while_a_controller_may_hold_its_receipt
 fn p2_inherited_release_is_refused_although_the_controllers_have_logged_its_closure_first() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 1900);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 1900);
     aircraft.run_frames(10);
     // The command expires during the start and names an earlier boot, so the refusal needs both controllers.
     [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
@@ -647,33 +656,64 @@ fn p2_inherited_release_is_refused_although_the_controllers_have_logged_its_clos
 }
 
 #[test]
-fn p2_setpoint_in_flight_at_a_clean_restart_of_the_gateway_and_the_surface_is_refused() {
-    let mut aircraft = sign_undelivered_setpoint();
-    aircraft.world.start_surface(SurfaceRestart::Stopped);
-    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    aircraft.wait_for_state("climb", CommandState::Refused, 300);
+fn p2_setpoint_in_flight_at_a_clean_restart_of_the_gateway_and_the_surface_executes_only_with_a_witness() {
+    for (has_witness, expected) in [(false, CommandState::Refused), (true, CommandState::Executed)] {
+        let mut aircraft = sign_undelivered_setpoint();
+        aircraft.world.start_surface(SurfaceRestart::Stopped);
+        aircraft.get_host(Process::GATEWAY).disk.loss_count += u64::from(!has_witness);
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.clear_filters();
+        aircraft.wait_for_state("climb", expected, 300);
+    }
 }
 
-/// The controllers get no outcome, and no copy of the second refusal.
+/// The controllers get no copy of the second refusal record, and all outcomes only as verdict records.
 #[test]
-#[should_panic(expected = "a final refusal was forgotten")]
 fn p2_final_refusal_stays_behind_a_gap() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.drop_packets(|packet| {
-        matches!(&packet.message, Message::Records(entries) if entries.iter().any(|entry| {
-            entry.get_final_outcome().is_some() || entry.to_record().get_spec().is_some_and(|spec| spec.id.as_str() == "second")
-        }))
+    aircraft.rewrite_packets(|packet| {
+        if let Message::Records(entries) = &mut packet.message {
+            entries.retain(|entry| {
+                let record = entry.to_record();
+                let is_second_refusal =
+                    record.get_refusal_cause().and(record.get_spec()).is_some_and(|spec| spec.id.as_str() == "second");
+                !is_second_refusal
+                    && !matches!(entry, gerrow_protocol::message::ChainEntry::Sealed { outcome: Some(_), .. })
+            });
+        }
     });
-    for id in ["first", "second", "third"] {
-        let spec = CommandSpec { id: id.parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
-        aircraft.world.submit_command(Request { spec, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
-        aircraft.run_frames(10);
+    let ids = ["first", "second", "third"];
+    for id in ids {
+        aircraft.submit_command(id, reference::RELEASE_CARGO, None, 0);
+        aircraft.wait_for_state(id, CommandState::Refused, 10);
     }
-    let is_refused =
-        |aircraft: &Aircraft| aircraft.history.find_record("first").unwrap().state == CommandState::Refused;
-    let was_refused = is_refused(&aircraft);
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.run_frames(600);
     assert!(has_missing_record(&mut aircraft, Process::CARGO));
-    assert!(!was_refused || is_refused(&aircraft), "a final refusal was forgotten");
+    assert_eq!(ids.map(|id| aircraft.history.get_state(id)), [Some(CommandState::Refused); 3]);
+}
+
+#[test]
+fn cancellation_outlives_the_journal_whether_or_not_it_came_too_late() {
+    for (expected, is_backup_restored) in
+        [CommandState::Refused, CommandState::Executed].into_iter().flat_map(|state| [(state, false), (state, true)])
+    {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(move |packet| match expected {
+            CommandState::Executed => packet.receiver == Process::GATEWAY,
+            _ => matches!(packet.message, Message::Uplink { .. }),
+        });
+        aircraft.release_cargo("cargo");
+        aircraft.run_frames(5);
+        let backup = aircraft.back_up_journal();
+        assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap(), Some("night"))));
+        aircraft.run_frames(1);
+        aircraft.clear_filters();
+        aircraft.wait_for_state("cargo", expected, 50);
+        aircraft.run_frames(5);
+        aircraft.restore_journal(if is_backup_restored { backup } else { Vec::new() });
+        aircraft.run_frames(200);
+        let row = aircraft.history.find_record("cargo").unwrap();
+        assert_eq!((row.state, row.cancel_requested, row.cancelled_by.as_deref()), (expected, true, Some("night")));
+    }
 }

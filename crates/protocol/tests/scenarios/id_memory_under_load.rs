@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use gerrow_protocol::uplink::ChainWrite;
 use gerrow_record::{CommandAction, CommandId, CommandState, FRAME_NS, Process};
+use gerrow_uplink::ChainWrite;
 
 use crate::harness::*;
 
@@ -36,9 +36,10 @@ impl Flight {
     }
 
     fn submit_numbered(&mut self, number: u64) {
-        let action = CommandAction::ALL[hash_integer(number) as usize % CommandAction::ALL.len()];
+        let action = Vec::from_iter(CommandAction::iter_all())
+            [hash_integer(number) as usize % CommandAction::iter_all().count()];
         let ttl_ms = [100, 1500, 10_000][number as usize % 3];
-        self.aircraft.submit_command(&number.to_string(), action, action.get_value_range().map(|_| 150.0), ttl_ms);
+        self.aircraft.submit_command(&number.to_string(), action, action.is_repeatable().then_some(150.0), ttl_ms);
     }
 
     fn run_frame(&mut self) {

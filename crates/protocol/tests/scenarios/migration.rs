@@ -1,8 +1,9 @@
 //! P2: the journals and the controllers' logs of 41f8a46 and 7151f6f, which those builds wrote under the harness's keys.
 
 use gerrow_protocol::message::ChainRecord;
-use gerrow_protocol::uplink::{ChainWrite, CommandRecord};
+use gerrow_protocol::migration::CommandRecordV4;
 use gerrow_record::{CommandState, Frame, Process, RejectionCause};
+use gerrow_uplink::{ChainWrite, CommandRecord};
 
 use crate::harness::*;
 use crate::id_memory::{assert_release_stays_refused, replace_machine};
@@ -13,6 +14,11 @@ const LOG_V2: &[u8] = include_bytes!("../../fixtures/controller-log-v2.postcard"
 const MIGRATED_ROWS: &[u8] = include_bytes!("../../fixtures/migrated-rows-v3.postcard");
 
 type Journal = (Vec<CommandRecord>, Vec<ChainRecord>);
+
+fn decode_journals() -> [Journal; 2] {
+    let journals: [(Vec<CommandRecordV4>, _); 2] = postcard::from_bytes(MIGRATED_ROWS).unwrap();
+    journals.map(|(rows, records)| (rows.into_iter().map(CommandRecord::from).collect(), records))
+}
 
 /// Returns an aircraft that has started on a migrated journal, and on `log` in its first controller.
 fn start_upgraded((rows, records): Journal, log: Option<&[u8]>) -> Aircraft {
@@ -32,14 +38,15 @@ fn start_upgraded((rows, records): Journal, log: Option<&[u8]>) -> Aircraft {
 
 #[test]
 fn p2_old_outcomes_are_recovered_from_a_journal_or_a_log_and_then_outlive_both() {
-    let [journal, _]: [Journal; 2] = postcard::from_bytes(MIGRATED_ROWS).unwrap();
+    let [journal, _] = decode_journals();
     let mut commands = journal.0.iter().filter_map(|row| row.signed.as_ref());
     assert!(commands.all(|command| command.verify_signature(get_keys(CHANNEL_A))));
     let outcomes = [
         ("cargo", CommandState::Executed),
         ("climb", CommandState::Executed),
         ("refused", CommandState::Refused),
-        ("open", CommandState::Lost),
+        // It names a boot of its actuator, for which no device can answer.
+        ("open", CommandState::Unknown),
     ];
     let (kept, lost) = (&journal, &Journal::default());
     for (journal, log, outcome_count) in
@@ -48,14 +55,9 @@ fn p2_old_outcomes_are_recovered_from_a_journal_or_a_log_and_then_outlive_both()
         let mut aircraft = start_upgraded(journal.clone(), log);
         for _ in 0..2 {
             for &(id, expected) in &outcomes[..outcome_count] {
-                // No log says that `open` was bound.
-                let is_match = |state| state == expected || id == "open" && state == CommandState::Refused;
-                assert!(aircraft.history.get_state(id).is_some_and(is_match), "{:?}", aircraft.history.find_record(id));
+                assert_eq!(aircraft.history.get_state(id), Some(expected), "{:?}", aircraft.history.find_record(id));
             }
-            assert_eq!(
-                (aircraft.get_applied_record().setpoints.altitude_m, aircraft.get_status().gaps),
-                (3500.0, vec![])
-            );
+            assert_eq!((aircraft.get_applied_setpoints().altitude_m, aircraft.get_status().gaps), (3500.0, vec![]));
             replace_machine(&mut aircraft);
             aircraft.run_frames(200);
         }
@@ -65,7 +67,7 @@ fn p2_old_outcomes_are_recovered_from_a_journal_or_a_log_and_then_outlive_both()
 
 #[test]
 fn p2_version_1_refusal_is_copied_to_the_controllers() {
-    let [_, journal]: [Journal; 2] = postcard::from_bytes(MIGRATED_ROWS).unwrap();
+    let [_, journal] = decode_journals();
     let mut aircraft = start_upgraded(journal, None);
     replace_machine(&mut aircraft);
     assert_release_stays_refused(&mut aircraft, RejectionCause::GatewayRestarted);
@@ -73,7 +75,7 @@ fn p2_version_1_refusal_is_copied_to_the_controllers() {
 
 #[test]
 fn p2_lost_command_of_version_1_stays_lost_after_the_loss_of_the_journal() {
-    let [_, mut journal]: [Journal; 2] = postcard::from_bytes(MIGRATED_ROWS).unwrap();
+    let [_, mut journal] = decode_journals();
     let row = &mut journal.0[0];
     assert_eq!(row.rejection_cause, None);
     (row.state, row.bound_frame) = (CommandState::Lost, Some(Frame(7)));

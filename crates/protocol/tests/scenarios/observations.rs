@@ -6,11 +6,11 @@ use std::rc::Rc;
 use gerrow_harness::DeviceMessage;
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::message::ObservedChange::{
-    Booted, Entered, Left, MissedFrames, Omitted, SafeStateConfirmed, SurfaceRestarted,
+    Booted, Entered, Left, MissedFrames, Omitted, SurfaceReported, SurfaceRestarted,
 };
-use gerrow_protocol::message::{Condition, Message, ObservedChange};
-use gerrow_protocol::uplink::Health;
+use gerrow_protocol::message::{Condition, Message, ObservedChange, SurfaceMode};
 use gerrow_record::{Process, Topology};
+use gerrow_uplink::Health;
 
 use crate::harness::*;
 
@@ -31,20 +31,30 @@ fn collect_reports(aircraft: &mut Aircraft) -> Reports {
     reports
 }
 
+fn list_surface_modes(reports: &Reports, lane: Process) -> Vec<SurfaceMode> {
+    let get_mode = |&(observer, _, change): &_| match change {
+        SurfaceReported(_, mode) if observer == lane => Some(mode),
+        _ => None,
+    };
+    reports.borrow().iter().filter_map(get_mode).collect()
+}
+
 fn request_all_observations(aircraft: &mut Aircraft, process: Process) {
     let boot = aircraft.call_gateway(|uplink, _| uplink.get_heartbeat(process).unwrap().boot);
     aircraft.send_message(Process::GATEWAY, process, Message::ObservationRequest { boot, first_index: 0 });
 }
 
 #[test]
-fn normal_flight_reports_only_each_process_s_own_boot() {
+fn normal_flight_reports_only_the_boots_and_the_first_output() {
     let mut aircraft = Aircraft::new_stopped();
     let reports = collect_reports(&mut aircraft);
     aircraft.start_all();
     aircraft.run_frames(1500);
     aircraft.pause_process(CHANNEL_A, 30 * MILLISECOND_NS);
     aircraft.run_frames(100);
-    let reports = reports.take();
+    assert_eq!(list_surface_modes(&reports, Process::SURFACES), [SurfaceMode::Flying]);
+    let mut reports = reports.take();
+    reports.retain(|report| !matches!(report.2, SurfaceReported(..)));
     assert!(
         reports.iter().all(|(observer, subject, change)| observer == subject && matches!(change, Booted(_))),
         "{reports:?}"
@@ -68,11 +78,9 @@ fn safe_state_and_its_cause_are_repeated_on_request() {
         let [lane, controller] = [Process::SURFACES, Process::CONTROLLERS[1]];
         [lane, controller].into_iter().for_each(|process| request_all_observations(&mut aircraft, process));
         aircraft.run_frames(50);
+        assert_eq!(list_surface_modes(&reports, lane), [SurfaceMode::Flying, SurfaceMode::Safe, SurfaceMode::Flying]);
         let reports = reports.take();
         for expected in [
-            (lane, lane, Entered(Condition::SafeState)),
-            (lane, lane, SafeStateConfirmed),
-            (lane, lane, Left(Condition::SafeState)),
             (controller, CHANNEL_A, Entered(Condition::Silent)),
             (controller, CHANNEL_B, Entered(Condition::Silent)),
             (controller, CHANNEL_B, Left(Condition::Silent)),
@@ -207,7 +215,7 @@ fn controllers_that_return_after_a_long_outage_make_no_discrete_actuator_faulty(
 
 #[test]
 fn stopped_actuator_is_never_shown_as_partitioned() {
-    use gerrow_protocol::uplink::Health;
+    use gerrow_uplink::Health;
 
     let mut aircraft = Aircraft::start_flying();
     aircraft.rewrite_packets(|packet| {
@@ -224,9 +232,10 @@ fn stopped_actuator_is_never_shown_as_partitioned() {
 }
 
 #[test]
-fn isolated_lane_confirms_only_a_safe_state_that_the_surface_has_entered() {
+fn isolated_lane_reports_only_an_epoch_that_the_surface_has_begun() {
     for is_real in [false, true] {
         let (mut aircraft, lane) = (Aircraft::start_with_lanes(), Process::LANES[2]);
+        aircraft.run_frames(50);
         let reports = collect_reports(&mut aircraft);
         aircraft
             .drop_packets(move |packet| packet.involves_process(lane) && !packet.involves_process(Process::GATEWAY));
@@ -238,16 +247,14 @@ fn isolated_lane_confirms_only_a_safe_state_that_the_surface_has_entered() {
             aircraft.pause_process(Process::LANES[0], 500 * MILLISECOND_NS);
         }
         aircraft.run_frames(100);
-        assert!(reports.borrow().contains(&(lane, lane, Entered(Condition::SafeState))));
-        assert!(!reports.borrow().contains(&(lane, lane, SafeStateConfirmed)));
+        assert!(reports.borrow().contains(&(lane, lane, Entered(Condition::SurfaceUnreachable))));
+        assert_eq!(list_surface_modes(&reports, lane), []);
         aircraft.clear_filters();
         aircraft.device_filter = Box::new(|_| vec![0]);
         let reports = collect_reports(&mut aircraft);
         aircraft.run_frames(50);
-        let changes =
-            Vec::from_iter(reports.take().into_iter().filter(|report| report.0 == lane).map(|report| report.2));
-        let expected = [SafeStateConfirmed, Left(Condition::SafeState)];
-        assert!(changes.starts_with(&expected[usize::from(!is_real)..]), "{changes:?}");
+        assert_eq!(list_surface_modes(&reports, lane), Vec::from_iter(is_real.then_some(SurfaceMode::Flying)));
+        assert!(reports.borrow().contains(&(lane, lane, Left(Condition::SurfaceUnreachable))));
     }
 }
 
@@ -310,8 +317,9 @@ fn sensor_without_samples_has_one_silence_although_it_answers_probes() {
 }
 
 #[test]
-fn epoch_that_a_lane_has_missed_confirms_no_later_safe_state_of_that_lane() {
+fn lane_that_has_missed_a_safe_state_reports_no_current_one() {
     let (mut aircraft, lane) = (Aircraft::start_with_lanes(), Process::LANES[2]);
+    aircraft.run_frames(50);
     let reports = collect_reports(&mut aircraft);
     aircraft.device_filter = Box::new(move |message| match message {
         DeviceMessage::SurfaceReport(receiver, _) if *receiver == lane => vec![],
@@ -323,6 +331,5 @@ fn epoch_that_a_lane_has_missed_confirms_no_later_safe_state_of_that_lane() {
     aircraft.run_frames(150);
     aircraft.device_filter = Box::new(|_| vec![0]);
     assert_eq!(aircraft.run_frames(50), 0);
-    assert!(reports.borrow().contains(&(lane, lane, Entered(Condition::SafeState))));
-    assert!(!reports.borrow().contains(&(lane, lane, SafeStateConfirmed)));
+    assert_eq!(list_surface_modes(&reports, lane), [SurfaceMode::Flying]);
 }

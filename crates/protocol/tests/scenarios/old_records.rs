@@ -1,8 +1,8 @@
 //! P2: what a controller knows from its disk alone.
 
 use gerrow_protocol::message::Message;
-use gerrow_protocol::uplink::Health;
-use gerrow_record::{CommandAction, CommandState, Process};
+use gerrow_record::{CommandState, Process, reference};
+use gerrow_uplink::Health;
 
 use crate::harness::*;
 use crate::id_memory::refuse_commands;
@@ -14,7 +14,7 @@ fn store_history(refusal_count: usize) -> Aircraft {
     let mut aircraft = Aircraft::start_flying();
     aircraft.set_altitude("climb", 3500.0);
     aircraft.wait_for_state("climb", CommandState::Executed, 10);
-    refuse_commands(&mut aircraft, CommandAction::SetHeading, refusal_count);
+    refuse_commands(&mut aircraft, reference::SET_HEADING, refusal_count);
     aircraft.run_frames(100);
     aircraft
 }
@@ -52,7 +52,8 @@ fn p2_controller_refills_the_records_of_a_lost_segment() {
     let mut aircraft = store_history(REFUSAL_COUNT);
     aircraft.kill_process(CONTROLLER);
     let disk = &mut aircraft.get_host(CONTROLLER).disk;
-    assert!(disk.read_entries().len() < REFUSAL_COUNT, "the file was not rotated");
+    // Each refusal has two records.
+    assert!(disk.read_entries().len() < 2 * REFUSAL_COUNT, "the file was not rotated");
     disk.replace_entries(disk.read_entries());
     aircraft.restart_process(CONTROLLER, Disk::Keep);
     aircraft.run_frames(600);
@@ -65,7 +66,7 @@ fn p2_old_backup_neither_hides_an_evicted_receipt_nor_has_the_history_copied_aga
     aircraft.release_cargo("cargo");
     let backup = aircraft.back_up_journal();
     aircraft.wait_for_state("cargo", CommandState::Executed, 10);
-    refuse_commands(&mut aircraft, CommandAction::ReleaseCargo, 1000);
+    refuse_commands(&mut aircraft, reference::RELEASE_CARGO, 1000);
     aircraft.run_frames(100);
     let write_count = aircraft.get_host(CONTROLLER).disk.count_writes();
     // The gateway sends the controllers its head, which is the release without its receipt.
@@ -85,7 +86,7 @@ fn p2_refusal_is_final_only_once_a_controller_s_disk_has_it() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.run_frames(100);
     Process::CONTROLLERS.into_iter().for_each(|process| aircraft.get_host(process).fsync_ns = 500 * MILLISECOND_NS);
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 0);
     aircraft.wait_for_state("cargo", CommandState::Refused, 100);
     // The aircraft loses power, and the devices and the gateway their disks.
     aircraft.world.restart_discrete_devices(Some(Default::default()));

@@ -73,7 +73,7 @@ fn f1_controller_discards_the_backlog_of_a_long_pause() {
 }
 
 #[test]
-fn p3_gateway_sends_64_commands_at_a_time_and_loses_none_of_the_rest() {
+fn p3_gateway_sends_8_commands_at_a_time_and_loses_none_of_the_rest() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
     (0..100).for_each(|index| aircraft.set_altitude(&index.to_string(), 3000.0 + index as f32));
@@ -82,7 +82,7 @@ fn p3_gateway_sends_64_commands_at_a_time_and_loses_none_of_the_rest() {
         Message::Uplink { command, .. } => Some(command.body.sequence),
         _ => None,
     };
-    assert_eq!(aircraft.traffic.iter().filter_map(get_sequence).collect::<BTreeSet<_>>().len(), 64);
+    assert_eq!(aircraft.traffic.iter().filter_map(get_sequence).collect::<BTreeSet<_>>().len(), 8);
     aircraft.clear_filters();
     aircraft.wait_for_state("99", CommandState::Executed, 200);
     assert_eq!(aircraft.history.executed_ids, aircraft.history.submitted_ids);

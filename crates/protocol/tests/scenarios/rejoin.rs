@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use gerrow_law::{Law, LawDescription, LawError, MAX_LAW_STATE_BYTES, Samples, Setpoints, Step, Values};
+use gerrow_law::{Law, LawDescription, LawError, MAX_LAW_STATE_BYTES, Samples, SettingValues, Step, Values};
 use gerrow_protocol::message::{LogEntry, Message, Sample};
-use gerrow_protocol::uplink::AircraftMode;
 use gerrow_record::{CommandState, Event, FRAME_NS, Note, Process};
+use gerrow_uplink::AircraftMode;
 
 use crate::harness::*;
 
@@ -17,7 +17,7 @@ impl Law for PaddedLaw {
         self.0.get_description()
     }
 
-    fn initialize_state(&self, last_output: &Values, setpoints: &Setpoints) -> Result<Vec<u8>, LawError> {
+    fn initialize_state(&self, last_output: &Values, setpoints: &SettingValues) -> Result<Vec<u8>, LawError> {
         Ok(pad_state(&self.0.initialize_state(last_output, setpoints)?))
     }
 
@@ -25,7 +25,7 @@ impl Law for PaddedLaw {
         &self,
         state: &[u8],
         samples: &Samples,
-        setpoints: &Setpoints,
+        setpoints: &SettingValues,
         next_state: &mut Vec<u8>,
     ) -> Result<Step, LawError> {
         let step = self.0.compute_step(&state[1..=usize::from(state[0])], samples, setpoints, next_state)?;
@@ -116,7 +116,7 @@ fn p5_one_healthy_channel_holds_the_safe_state_after_5_missed_frames_and_refuses
         }
         aircraft.start_all();
         assert_eq!(aircraft.history.list_executed_ids(), ["climb"]);
-        assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+        assert_eq!(aircraft.get_applied_setpoints().altitude_m, 3500.0);
     }
 }
 
@@ -162,7 +162,7 @@ fn p5_exclusion_of_a_channel_with_other_inputs_ends_after_40_frames() {
     run_frame_with_wrong_vote(&mut aircraft);
     aircraft.rewrite_packets(|packet| {
         if let (CHANNEL_C, Message::Vote(vote)) = (packet.sender, &mut packet.message) {
-            vote.record.inputs.samples[0] = None;
+            vote.record.inputs.samples.sensor_mask &= !1;
         }
     });
     let is_readmission = |event: &Event| matches!(event, Event::Readmitted { subject: CHANNEL_C, .. });

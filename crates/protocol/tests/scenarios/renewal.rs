@@ -1,8 +1,8 @@
 //! P3: short expiries and their renewal, times to live, and a change of the gateway's leader.
 
 use gerrow_protocol::message::Message;
-use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, Submission};
-use gerrow_record::{CommandAction, CommandSpec, CommandState, FRAME_NS, Process, RejectionCause};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, FRAME_NS, Process, RejectionCause, reference};
+use gerrow_uplink::{MAX_OPEN_COMMANDS, Submission};
 
 use crate::harness::*;
 
@@ -10,10 +10,7 @@ const TWO_SECONDS_FRAMES: u64 = 100;
 
 fn start_with_ground_round_trip(round_trip_frames: u64) -> Aircraft {
     let mut aircraft = Aircraft::new_stopped();
-    aircraft.rewrite_packets(move |packet| {
-        packet.delay_ns +=
-            i64::from(packet.involves_process(Process::GATEWAY)) * round_trip_frames as i64 * FRAME_NS / 2;
-    });
+    aircraft.delay_ground_link(round_trip_frames);
     aircraft.start_all();
     aircraft.run_frames(2 * round_trip_frames);
     aircraft
@@ -26,13 +23,13 @@ fn get_rejection_cause(aircraft: &Aircraft, id: &str) -> Option<RejectionCause> 
 #[test]
 fn p3_dead_actuator_delays_a_fuel_cut_by_at_most_2_s_and_a_round_trip() {
     for round_trip_frames in [0, 30] {
-        for (action, value) in [(CommandAction::ReleaseCargo, None), (CommandAction::SetAltitude, Some(3500.0))] {
+        for (action, value) in [(reference::RELEASE_CARGO, None), (reference::SET_ALTITUDE, Some(3500.0))] {
             for gap_frames in [0, 45] {
                 let mut aircraft = start_with_ground_round_trip(round_trip_frames);
                 aircraft.kill_process(action.get_actuator());
                 ["0", "1", "2"].into_iter().for_each(|id| aircraft.submit_command(id, action, value, 120_000));
                 aircraft.run_frames(gap_frames);
-                aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+                aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
                 // Any command takes one round trip.
                 aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES + 2 * round_trip_frames);
                 assert_eq!(get_rejection_cause(&aircraft, "2"), Some(RejectionCause::Overtaken));
@@ -49,9 +46,9 @@ fn check_wait_behind_dead_actuator(round_trip_frames: u64) {
         let mut aircraft = start_with_ground_round_trip(round_trip_frames);
         aircraft.run_frames(200 + phase_frames);
         aircraft.kill_process(Process::CARGO);
-        aircraft.submit_command("drop", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.submit_command("drop", reference::RELEASE_CARGO, None, 120_000);
         aircraft.run_frames(gap_frames);
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
         let frame_count =
             aircraft.wait_until(500, |aircraft| aircraft.history.get_state("cut") == Some(CommandState::Executed));
         assert!(frame_count <= TWO_SECONDS_FRAMES + round_trip_frames, "the fuel cut has waited for over 2 s");
@@ -63,9 +60,7 @@ fn p3_dead_actuator_is_given_up_within_2_s_up_to_a_round_trip_of_600_ms() {
     [10, 20, LONG_ROUND_TRIP_FRAMES].into_iter().for_each(check_wait_behind_dead_actuator);
 }
 
-/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md).
 #[test]
-#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_dead_actuator_is_given_up_within_2_s_at_a_round_trip_of_1200_ms() {
     [35, 45, 60].into_iter().for_each(check_wait_behind_dead_actuator);
 }
@@ -77,9 +72,9 @@ fn check_wait_behind_commands(round_trip_frames: u64, actions: &[CommandAction],
         aircraft.run_frames(200 + phase_frames);
         dead_actuators.iter().for_each(|&actuator| aircraft.kill_process(actuator));
         for &action in actions {
-            aircraft.submit_command(action.get_name(), action, action.get_value_range().map(|_| 90.0), 120_000);
+            aircraft.submit_command(action.get_name(), action, action.is_repeatable().then_some(90.0), 120_000);
         }
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
         let frame_count =
             aircraft.wait_until(500, |aircraft| aircraft.history.get_state("cut") == Some(CommandState::Executed));
         for action in actions.iter().filter(|action| !dead_actuators.contains(&action.get_actuator())) {
@@ -89,11 +84,9 @@ fn check_wait_behind_commands(round_trip_frames: u64, actions: &[CommandAction],
     }
 }
 
-/// An expected failure (journal/bug-431-two-dead-actuators-on-long-link.md).
 #[test]
-#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_waits_for_two_dead_actuators_overlap_on_a_long_link() {
-    let actions = [CommandAction::ReleaseCargo, CommandAction::RestartEngine];
+    let actions = [reference::RELEASE_CARGO, reference::RESTART_ENGINE];
     for round_trip_frames in [5, 15, 30, 60] {
         check_wait_behind_commands(round_trip_frames, &actions, &actions.map(CommandAction::get_actuator));
     }
@@ -101,14 +94,12 @@ fn p3_waits_for_two_dead_actuators_overlap_on_a_long_link() {
 
 #[test]
 fn p3_probed_actuator_keeps_its_command_behind_a_dead_one_on_a_long_link() {
-    check_wait_behind_commands(30, &[CommandAction::ReleaseCargo, CommandAction::SetHeading], &[Process::CARGO]);
+    check_wait_behind_commands(30, &[reference::RELEASE_CARGO, reference::SET_HEADING], &[Process::CARGO]);
 }
 
-/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md).
 #[test]
-#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_setpoint_behind_a_dead_actuator_adds_no_wait_at_a_round_trip_of_1200_ms() {
-    check_wait_behind_commands(60, &[CommandAction::ReleaseCargo, CommandAction::SetHeading], &[Process::CARGO]);
+    check_wait_behind_commands(60, &[reference::RELEASE_CARGO, reference::SET_HEADING], &[Process::CARGO]);
 }
 
 /// Submits a release and a fuel cut, calls `inject_fault` after `delay_frames`, and expects both to execute.
@@ -117,7 +108,7 @@ fn check_release_ahead_of_fuel_cut(round_trip_frames: u64, delay_frames: u64, in
         let mut aircraft = start_with_ground_round_trip(round_trip_frames);
         aircraft.run_frames(200 + phase_frames);
         aircraft.release_cargo("release");
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
         aircraft.run_frames(delay_frames);
         inject_fault(&mut aircraft);
         aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES + 2 * round_trip_frames);
@@ -146,7 +137,7 @@ fn p2_command_ahead_of_a_fuel_cut_executes_after_one_restart_at_its_arrival() {
         let mut aircraft = start_with_ground_round_trip(round_trip_frames);
         aircraft.run_frames(200);
         aircraft.release_cargo("release");
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
         aircraft.run_frames(round_trip_frames / 2);
         aircraft.restart_process(Process::CARGO, Disk::Keep);
         aircraft.wait_for_state("cut", CommandState::Executed, 4 * round_trip_frames + 10);
@@ -165,8 +156,8 @@ fn measure_wait_behind_crash_loop(lifetime_frames: u64) -> u64 {
     aircraft.drop_packets(|packet| {
         packet.receiver == Process::CARGO && matches!(packet.message, Message::CommandDelivery(_))
     });
-    aircraft.submit_command("drop", CommandAction::ReleaseCargo, None, 60_000);
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("drop", reference::RELEASE_CARGO, None, 60_000);
+    aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
     let mut frame_count = 0;
     aircraft.wait_until(500, |aircraft| {
         frame_count += 1;
@@ -184,9 +175,7 @@ fn p3_versions_for_new_boots_delay_a_fuel_cut_no_longer_than_a_dead_actuator_on_
     assert!(frame_counts.iter().all(|&count| count <= max_frame_count), "{frame_counts:?}");
 }
 
-/// An expected failure (journal/bug-251-fuel-cut-waits-on-long-link.md). Any command takes one round trip.
 #[test]
-#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_unresponsive_actuator_is_given_up_within_2_s_on_a_long_link() {
     let frame_count = measure_wait_behind_crash_loop(10);
     assert!(frame_count <= TWO_SECONDS_FRAMES + LONG_ROUND_TRIP_FRAMES, "the fuel cut has waited for over 2 s");
@@ -199,10 +188,10 @@ fn p3_paused_actuator_delays_a_fuel_cut_by_at_most_2_s_across_a_gateway_restart(
         aircraft.world.journal_generation = is_replicated.then_some(0);
         aircraft.start_all();
         aircraft.pause_process(Process::CARGO, 5000 * MILLISECOND_NS);
-        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 120_000);
         aircraft.run_frames(45);
         aircraft.restart_process(Process::GATEWAY, disk);
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
         aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
         aircraft.wait_until(250, |aircraft| aircraft.history.get_state("cargo").is_some_and(CommandState::is_final));
         assert_eq!(aircraft.history.list_executed_ids(), ["cut"]);
@@ -210,12 +199,12 @@ fn p3_paused_actuator_delays_a_fuel_cut_by_at_most_2_s_across_a_gateway_restart(
 }
 
 #[test]
-fn p2_fuel_cut_is_not_given_up_before_its_turn_although_its_device_withholds_the_mark() {
+fn p2_fuel_cut_is_not_given_up_before_its_turn_although_its_device_raises_no_mark() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.kill_process(Process::CARGO);
-    aircraft.drop_packets(|packet| matches!(packet.message, Message::MarkReply { .. }));
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::MarkRequest { raise: Some(_), .. }));
     aircraft.release_cargo("release");
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
     aircraft.set_altitude("climb", 3500.0);
     aircraft.wait_for_state("climb", CommandState::Executed, TWO_SECONDS_FRAMES);
     assert_eq!(aircraft.history.list_executed_ids(), ["cut", "climb"]);
@@ -228,7 +217,7 @@ fn check_resumption_with_dead_actuator(actions: &[CommandAction], outage_frames:
     aircraft.kill_process(Process::CARGO);
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
     for &action in actions {
-        aircraft.submit_command(action.get_name(), action, action.get_value_range().map(|_| 90.0), 15_000);
+        aircraft.submit_command(action.get_name(), action, action.is_repeatable().then_some(90.0), 15_000);
     }
     aircraft.run_frames(25);
     aircraft.kill_process(Process::GATEWAY);
@@ -243,28 +232,26 @@ fn check_resumption_with_dead_actuator(actions: &[CommandAction], outage_frames:
 
 #[test]
 fn p2_dead_actuator_costs_no_other_command_at_a_restart_of_the_gateway() {
-    use CommandAction::{CutFuelValve, ReleaseCargo, SetHeading};
-    for actions in [&[CutFuelValve][..], &[ReleaseCargo, SetHeading, CutFuelValve], &[CutFuelValve, ReleaseCargo]] {
+    use gerrow_record::reference::{CUT_FUEL_VALVE, RELEASE_CARGO, SET_HEADING};
+    for actions in
+        [&[CUT_FUEL_VALVE][..], &[RELEASE_CARGO, SET_HEADING, CUT_FUEL_VALVE], &[CUT_FUEL_VALVE, RELEASE_CARGO]]
+    {
         check_resumption_with_dead_actuator(actions, 5);
     }
 }
 
-/// An expected failure (journal/bug-486-gateway-restart-with-dead-actuator.md).
 #[test]
-#[should_panic(expected = "a command was not resumed")]
 fn p2_dead_actuator_costs_no_other_command_after_a_gateway_outage_of_2_s() {
-    check_resumption_with_dead_actuator(&[CommandAction::CutFuelValve], TWO_SECONDS_FRAMES);
+    check_resumption_with_dead_actuator(&[reference::CUT_FUEL_VALVE], TWO_SECONDS_FRAMES);
 }
 
-/// An expected failure (journal/bug-492-double-restart-ahead-of-another-command.md).
 #[test]
-#[should_panic(expected = "the release was given up")]
 fn p2_command_ahead_of_a_fuel_cut_executes_after_a_restart_of_the_gateway_and_its_actuator() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.run_frames(150);
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
     aircraft.release_cargo("release");
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
     aircraft.run_frames(2);
     [Process::CARGO, Process::GATEWAY].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
     aircraft.clear_filters();
@@ -276,11 +263,11 @@ fn p2_command_ahead_of_a_fuel_cut_executes_after_a_restart_of_the_gateway_and_it
 fn p3_overtaken_command_is_not_resumed_while_only_a_dead_actuator_s_device_remembers_that() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.run_frames(150);
-    aircraft.drop_packets(|packet| packet.receiver == Process::FUEL || matches!(packet.message, Message::Records(_)));
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 120_000);
+    aircraft.drop_packets(|packet| packet.receiver == Process::CARGO || matches!(packet.message, Message::Records(_)));
+    aircraft.submit_command("release", reference::RELEASE_CARGO, None, 120_000);
     aircraft.run_frames(1);
     let backup = aircraft.back_up_journal();
-    aircraft.submit_command("restart", CommandAction::RestartEngine, None, 10_000);
+    aircraft.submit_command("restart", reference::RESTART_ENGINE, None, 10_000);
     aircraft.wait_for_state("restart", CommandState::Executed, TWO_SECONDS_FRAMES);
     [Process::GATEWAY, Process::ENGINE].into_iter().for_each(|process| aircraft.kill_process(process));
     aircraft.run_frames(2);
@@ -304,7 +291,7 @@ fn p2_fuel_cut_ahead_of_a_setpoint_outlasts_a_late_mark_after_a_gateway_start() 
             aircraft.restart_process(Process::GATEWAY, Disk::Keep);
             aircraft.run_frames(90);
         }
-        aircraft.submit_new_id("cut", CommandAction::CutFuelValve);
+        aircraft.submit_new_id("cut", reference::CUT_FUEL_VALVE);
         aircraft.set_altitude("climb", 3500.0);
         aircraft.run_frames(2);
         if is_inherited {
@@ -319,16 +306,14 @@ fn p2_fuel_cut_ahead_of_a_setpoint_outlasts_a_late_mark_after_a_gateway_start() 
     assert_eq!(results, [true; 2]);
 }
 
-/// An expected failure (journal/bug-487-failover-renews-stalled-setpoint.md).
 #[test]
-#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_new_leader_gives_a_stalled_setpoint_no_full_validity_ahead_of_a_fuel_cut() {
     for failure_frames in [30, 45, 55] {
         let mut aircraft = Aircraft::start_with_replicas();
         Process::SENSORS.into_iter().for_each(|sensor| aircraft.kill_process(sensor));
         aircraft.run_frames(5);
         aircraft.set_altitude("climb", 3500.0);
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
         aircraft.run_frames(failure_frames);
         aircraft.kill_process(Process::GATEWAY);
         aircraft.run_frames(13);
@@ -342,16 +327,14 @@ fn p3_new_leader_gives_a_stalled_setpoint_no_full_validity_ahead_of_a_fuel_cut()
     }
 }
 
-/// An expected failure (journal/bug-488-second-actuator-answers-only-probes.md).
 #[test]
-#[should_panic(expected = "the fuel cut has waited for over 2 s")]
 fn p3_waits_for_a_dead_and_a_partitioned_actuator_overlap() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.kill_process(Process::CARGO);
     aircraft.drop_packets(|packet| packet.receiver == Process::ENGINE && Process::CONTROLLERS.contains(&packet.sender));
     aircraft.release_cargo("release");
-    aircraft.submit_command("restart", CommandAction::RestartEngine, None, 10_000);
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("restart", reference::RESTART_ENGINE, None, 10_000);
+    aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
     let frame_count =
         aircraft.wait_until(500, |aircraft| aircraft.history.get_state("cut") == Some(CommandState::Executed));
     assert!(frame_count <= TWO_SECONDS_FRAMES, "the fuel cut has waited for over 2 s: {frame_count} frames");
@@ -364,8 +347,8 @@ fn p3_unread_mark_of_another_actuator_delays_a_fuel_cut_by_at_most_2_s() {
         .drop_packets(|packet| packet.sender == Process::CARGO && matches!(packet.message, Message::MarkReply { .. }));
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
     aircraft.run_frames(TWO_SECONDS_FRAMES);
-    aircraft.submit_new_id("release", CommandAction::ReleaseCargo);
-    aircraft.submit_new_id("cut", CommandAction::CutFuelValve);
+    aircraft.submit_new_id("release", reference::RELEASE_CARGO);
+    aircraft.submit_new_id("cut", reference::CUT_FUEL_VALVE);
     aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
 }
 
@@ -373,8 +356,8 @@ fn p3_unread_mark_of_another_actuator_delays_a_fuel_cut_by_at_most_2_s() {
 fn p2_command_ahead_of_a_fuel_cut_outlasts_the_read_of_its_mark_on_a_long_link() {
     let mut aircraft = start_with_ground_round_trip(65);
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    aircraft.submit_new_id("release", CommandAction::ReleaseCargo);
-    aircraft.submit_new_id("cut", CommandAction::CutFuelValve);
+    aircraft.submit_new_id("release", reference::RELEASE_CARGO);
+    aircraft.submit_new_id("cut", reference::CUT_FUEL_VALVE);
     aircraft.wait_for_state("cut", CommandState::Executed, 450);
     assert_eq!(aircraft.history.list_executed_ids(), ["release", "cut"]);
 }
@@ -387,12 +370,15 @@ fn p2_unknown_commands_do_not_fill_the_queue_and_end_with_the_fault() {
             && matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. })
     });
     for index in 0..MAX_OPEN_COMMANDS + 50 {
-        aircraft.submit_command(&index.to_string(), CommandAction::ReleaseCargo, None, 100);
-        aircraft.run_frames(1);
+        aircraft.submit_command(&index.to_string(), reference::RELEASE_CARGO, None, 100);
+        // At a higher rate some would expire unsigned, and be refused.
+        aircraft.run_frames(3);
     }
     aircraft.run_frames(250);
-    assert!(aircraft.history.journal.iter().all(|record| record.state == CommandState::Unknown));
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+    // No further command is signed while 64 have no answer.
+    let states = Vec::from_iter(aircraft.history.journal.iter().map(|record| record.state));
+    assert_eq!(states, [vec![CommandState::Unknown; MAX_OPEN_COMMANDS], vec![CommandState::Refused; 50]].concat());
+    aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
     aircraft.wait_for_state("cut", CommandState::Executed, 5);
     aircraft.clear_filters();
     aircraft.wait_until(100, |aircraft| aircraft.history.journal.iter().all(|record| record.state.is_final()));
@@ -407,7 +393,7 @@ fn p3_pipelined_commands_outlast_a_fade_that_is_longer_than_their_expiry() {
         });
         aircraft.release_cargo("0");
         aircraft.set_altitude("1", 3500.0);
-        aircraft.submit_command("2", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("2", reference::CUT_FUEL_VALVE, None, 10_000);
         aircraft.run_frames(300);
         aircraft.clear_filters();
         aircraft.wait_for_state("2", CommandState::Executed, 50);
@@ -441,11 +427,11 @@ fn p3_time_to_live_starts_at_the_issue_time_and_an_older_setpoint_does_not_repla
         ("newer", Some(3500.0), Some(1000), 0, None),
         ("older", Some(3600.0), Some(2000), 0, Some(RejectionCause::Superseded)),
     ] {
-        let action = if value.is_some() { CommandAction::SetAltitude } else { CommandAction::ReleaseCargo };
+        let action = if value.is_some() { reference::SET_ALTITUDE } else { reference::RELEASE_CARGO };
         let submission = Submission {
             issued_at_ms: issue_age_ms.map(|age_ms| NOW_UNIX_MS - age_ms),
             received_at_ms: NOW_UNIX_MS - receipt_age_ms,
-            ..Submission::new(CommandSpec { id: id.parse().unwrap(), action, value }, 10_000, NOW_UNIX_MS)
+            ..Submission::new(CommandSpec { id: id.parse().unwrap(), action, value: value.into() }, 10_000, NOW_UNIX_MS)
         };
         aircraft.call_gateway(|uplink, local_ns| uplink.submit_command(local_ns, submission)).unwrap();
         aircraft.wait_until(25, |aircraft| aircraft.history.get_state(id).is_some_and(CommandState::is_final));
@@ -461,8 +447,8 @@ fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_thei
     aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
     aircraft.release_cargo("sent");
     aircraft.run_frames(100);
-    aircraft.submit_command("short", CommandAction::RestartEngine, None, 300);
-    aircraft.submit_command("queued", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("short", reference::RESTART_ENGINE, None, 300);
+    aircraft.submit_command("queued", reference::CUT_FUEL_VALVE, None, 10_000);
     aircraft.run_frames(5);
     assert_eq!(aircraft.history.get_state("queued"), Some(CommandState::Queued));
     aircraft.kill_process(Process::GATEWAY);
@@ -476,7 +462,7 @@ fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_thei
 
 #[test]
 fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
-    for (action, value) in [(CommandAction::ReleaseCargo, None), (CommandAction::SetAltitude, Some(3500.0))] {
+    for (action, value) in [(reference::RELEASE_CARGO, None), (reference::SET_ALTITUDE, Some(3500.0))] {
         let mut aircraft = Aircraft::start_with_replicas();
         let is_uplink = |packet: &Packet| matches!(packet.message, Message::Uplink { .. });
         aircraft.drop_packets(is_uplink);
@@ -484,7 +470,7 @@ fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
         aircraft.run_frames(45);
         let delayed: Vec<_> = aircraft.traffic.iter().filter(|packet| is_uplink(packet)).cloned().collect();
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-        aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"command".parse().unwrap()));
+        aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"command".parse().unwrap(), Some("day")));
         aircraft.wait_for_state("command", CommandState::Refused, TWO_SECONDS_FRAMES);
         assert_eq!(aircraft.history.journal[0].reason.as_deref(), Some("cancelled"));
         // The channels forget the closure.
@@ -499,7 +485,7 @@ fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
 fn p2_command_that_is_sent_as_two_channels_stop_names_that_cause() {
     let mut aircraft = Aircraft::start_flying();
     [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.kill_process(channel));
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 3000);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 3000);
     aircraft.wait_for_state("cargo", CommandState::Sent, 2);
     aircraft.wait_for_state("cargo", CommandState::Refused, 160);
     assert_eq!(aircraft.history.journal[0].reason.as_deref(), Some("fewer than two channels are healthy"));
@@ -527,10 +513,10 @@ fn p3_stale_journal_does_not_revive_a_command_that_was_overtaken() {
             packet.receiver == Process::CARGO
                 && matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. })
         });
-        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 120_000);
         aircraft.run_frames(1);
         let earlier_backup = aircraft.back_up_journal();
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", reference::CUT_FUEL_VALVE, None, 10_000);
         let backup = if is_successor_in_backup { aircraft.back_up_journal() } else { earlier_backup };
         aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
         aircraft.restore_journal(backup);
@@ -576,7 +562,7 @@ fn p2_stale_journal_does_not_revive_a_setpoint_that_was_cancelled() {
     aircraft.set_altitude("climb", 3500.0);
     aircraft.run_frames(1);
     let backup = aircraft.back_up_journal();
-    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"climb".parse().unwrap()));
+    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"climb".parse().unwrap(), Some("day")));
     aircraft.wait_for_state("climb", CommandState::Refused, TWO_SECONDS_FRAMES);
     aircraft.restore_journal(backup);
     aircraft.clear_filters();
@@ -588,7 +574,7 @@ fn p2_stale_journal_does_not_revive_a_setpoint_that_was_cancelled() {
 fn p3_setpoint_of_an_earlier_history_does_not_hold_up_the_next_for_its_time_to_live() {
     let mut aircraft = Aircraft::start_with_lanes();
     Process::LANES.into_iter().for_each(|lane| aircraft.kill_process(lane));
-    aircraft.submit_command("old", CommandAction::SetAltitude, Some(3500.0), 120_000);
+    aircraft.submit_command("old", reference::SET_ALTITUDE, Some(3500.0), 120_000);
     aircraft.run_frames(10);
     Process::LANES.into_iter().for_each(|lane| aircraft.restart_process(lane, Disk::Empty));
     aircraft.run_frames(25);
@@ -637,7 +623,7 @@ fn p2_cancelled_commands_are_never_unknown_over_the_longest_supported_round_trip
     for id in ids {
         aircraft.release_cargo(id);
         aircraft.run_frames(1);
-        aircraft.call_gateway(|uplink, _| uplink.cancel_command(&id.parse().unwrap()));
+        aircraft.call_gateway(|uplink, _| uplink.cancel_command(&id.parse().unwrap(), Some("day")));
         aircraft.run_frames(5);
     }
     aircraft.wait_until(250, |aircraft| {
@@ -694,10 +680,10 @@ fn p3_last_version_is_not_renewed_when_the_estimate_of_the_frame_time_rises() {
         packet.delay_ns += i64::from(packet.receiver == Process::GATEWAY) * 20 * FRAME_NS;
     };
     aircraft.rewrite_packets(delay_to_gateway);
-    aircraft.run_frames(100);
+    aircraft.run_frames(200);
     aircraft.clear_filters();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 1500);
+    aircraft.submit_command("cargo", reference::RELEASE_CARGO, None, 1500);
     aircraft.run_frames(70);
     let get_expiry = |packet: &Packet| match &packet.message {
         Message::Uplink { command, .. } => Some((command.body.expiry, command.body.is_last_version)),
@@ -712,7 +698,7 @@ fn p3_setpoints_that_expire_in_a_backlog_do_not_hold_up_their_successors() {
     let mut aircraft = Aircraft::start_flying();
     // Two in each frame is twice what the records can carry.
     for index in 0..400 {
-        aircraft.submit_command(&index.to_string(), CommandAction::SetAltitude, Some(3500.0), 400);
+        aircraft.submit_command(&index.to_string(), reference::SET_ALTITUDE, Some(3500.0), 400);
         aircraft.run_for(FRAME_NS / 2);
     }
     let executed_count = aircraft.history.list_executed_ids().len();

@@ -1,8 +1,8 @@
 //! What the gateway learns about faulty sensors.
 
 use gerrow_protocol::message::{Message, Sample};
-use gerrow_protocol::uplink::Health;
 use gerrow_record::Process;
+use gerrow_uplink::Health;
 
 use crate::harness::{Aircraft, get_keys};
 

@@ -5,6 +5,7 @@ use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
+use gerrow_relay::MAX_PACKET_BYTES;
 use libc::{iovec, mmsghdr, sockaddr_in};
 
 use crate::router::COOKIE_BYTES;
@@ -12,7 +13,8 @@ use crate::router::COOKIE_BYTES;
 const BATCH_DATAGRAMS: usize = 16;
 
 /// Longer than any valid datagram, so a truncated one is recognized by its length.
-const SLOT_BYTES: usize = (COOKIE_BYTES + MAX_DATAGRAM_BYTES + 1).next_multiple_of(64);
+const SLOT_BYTES: usize = MAX_PACKET_BYTES;
+const _: () = assert!(SLOT_BYTES > COOKIE_BYTES + MAX_DATAGRAM_BYTES && SLOT_BYTES.is_multiple_of(64));
 
 /// The memory that the headers point to. The small parts are together, so that a batch touches few cache lines.
 #[repr(C)]

@@ -2,7 +2,7 @@
 //!
 //! The kernel unmaps a file's page from every process to compact or reclaim memory. With thousands of processes on one
 //! page that stops them for several frames, and a reclaimed page also waits for the disk. So they run a copy of the
-//! executable in huge pages of shared memory, which the kernel does neither to (journal/code-pages.md).
+//! executable in huge pages of shared memory, which the kernel does neither to (journal/decisions/code-pages.md).
 
 use std::fs::{self, File};
 use std::io;
@@ -20,9 +20,13 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 pub struct Executable(File);
 
 impl Executable {
-    /// Uses the file itself, with a warning, where the kernel forbids an executable copy.
     pub fn open_own() -> io::Result<Self> {
-        let mut file = File::open("/proc/self/exe")?;
+        Self::open_file("/proc/self/exe".as_ref())
+    }
+
+    /// Uses the file itself, with a warning, where the kernel forbids an executable copy.
+    pub fn open_file(path: &std::path::Path) -> io::Result<Self> {
+        let mut file = File::open(path)?;
         let copy = copy_to_memory(&mut file).inspect_err(|error| {
             crate::print_warning!("warning: the code stays on disk, so a large fleet can miss frames: {error}");
         });

@@ -1,4 +1,4 @@
-//! The only module with unsafe code: the kernel interfaces that no library wraps safely.
+//! The runtime's only module with unsafe code: the kernel interfaces that no library wraps safely.
 
 #![allow(unsafe_code)]
 
@@ -10,6 +10,7 @@ mod name_lookup;
 mod port_groups;
 mod processes;
 mod shared_memory;
+mod socket_drops;
 mod timers;
 
 pub use datagrams::ReceiveBatch;
@@ -23,4 +24,5 @@ pub use processes::{
     replace_realtime_priority, set_realtime_priority, set_scheduling_priority,
 };
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};
+pub use socket_drops::read_drop_count;
 pub use timers::{SignalTimer, register_watchdog_handler};

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::{Deref, Range};
+use std::ptr::NonNull;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -12,31 +13,46 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 /// The unit in which shared regions are laid out.
 pub const PAGE_BYTES: usize = 4096;
 
-/// A prefaulted shared mapping, or a part of one. It dereferences to `[AtomicU64]`; a clone is the same memory.
+/// A shared mapping, or a part of one. It dereferences to `[AtomicU64]`; a clone is the same memory.
 #[derive(Clone, Debug)]
 pub struct SharedMemory {
     mapping: Arc<MmapRaw>,
-    words: Range<usize>,
+    /// Inside `mapping`. A wake-up then reads nothing from the heap to find them.
+    words: NonNull<[AtomicU64]>,
 }
 
+// SAFETY: `words` is used only as a `&[AtomicU64]`, which any thread may hold.
+unsafe impl Send for SharedMemory {}
+unsafe impl Sync for SharedMemory {}
+
 impl SharedMemory {
-    /// Returns a zeroed memory file of `byte_count` bytes. Its size is sealed, so no process can cause another's
+    /// Returns a zeroed memory file of `byte_count` bytes. It can only grow, so no process can cause another's
     /// SIGBUS by truncating it.
     pub fn create_file(name: &str, byte_count: usize) -> io::Result<File> {
         let file = File::from(memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         file.set_len(byte_count as u64)?;
-        fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::SEAL)?;
         Ok(file)
     }
 
-    /// Maps the byte range `bytes` of `file`. Both ends must be multiples of 8.
+    /// Maps the byte range `bytes` of `file`, and prefaults it. Both ends must be multiples of 8.
     pub fn map_file(file: &File, bytes: Range<usize>) -> io::Result<Self> {
+        Self::map_with_options(file, bytes, MmapOptions::new().populate())
+    }
+
+    /// As [`Self::map_file`], for memory of which most is never used.
+    pub fn map_file_on_demand(file: &File, bytes: Range<usize>) -> io::Result<Self> {
+        Self::map_with_options(file, bytes, &mut MmapOptions::new())
+    }
+
+    fn map_with_options(file: &File, bytes: Range<usize>, options: &mut MmapOptions) -> io::Result<Self> {
         let is_aligned = bytes.start.is_multiple_of(8) && bytes.end.is_multiple_of(8);
         if !is_aligned || bytes.is_empty() || bytes.end as u64 > file.metadata()?.len() {
             return Err(io::Error::other(format!("byte range {bytes:?} is unaligned, empty or outside the file")));
         }
-        let mapping = MmapOptions::new().offset(bytes.start as u64).len(bytes.len()).populate().map_raw(file)?;
-        Ok(Self { mapping: Arc::new(mapping), words: 0..bytes.len() / 8 })
+        let mapping = options.offset(bytes.start as u64).len(bytes.len()).map_raw(file)?;
+        let start = NonNull::new(mapping.as_mut_ptr().cast()).expect("a mapping is not at address 0");
+        Ok(Self { mapping: Arc::new(mapping), words: NonNull::slice_from_raw_parts(start, bytes.len() / 8) })
     }
 
     /// Returns `byte_count` zeroed bytes that only this process can reach.
@@ -46,23 +62,18 @@ impl SharedMemory {
 
     /// Returns the word range `words` of this memory. Panics if it is out of bounds.
     pub fn slice_words(&self, words: Range<usize>) -> Self {
-        let start = self.words.start + words.start;
-        Self { mapping: Arc::clone(&self.mapping), words: start..start + self[words].len() }
+        Self { mapping: Arc::clone(&self.mapping), words: NonNull::from(&self[words]) }
     }
 }
 
 impl Deref for SharedMemory {
     type Target = [AtomicU64];
 
+    #[inline]
     fn deref(&self) -> &[AtomicU64] {
         // SAFETY: `words` lies inside the mapping, which is 8-byte aligned and lives as long as `self`. Every bit
         // pattern is a valid atomic, and atomics may change under a shared reference.
-        unsafe {
-            std::slice::from_raw_parts(
-                self.mapping.as_ptr().cast::<AtomicU64>().add(self.words.start),
-                self.words.len(),
-            )
-        }
+        unsafe { self.words.as_ref() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Short delays between processes of one host, served by the receiver.
 //!
 //! A datagram that its sender holds costs a wake-up there and one in the receiver. Where both read one clock, the
-//! sender instead sends it at once behind a *prefix* with its due time (journal/fault-wrapper.md).
+//! sender instead sends it at once behind a *prefix* with its due time (journal/decisions/fault-wrapper.md).
 
 use std::ops::Range;
 

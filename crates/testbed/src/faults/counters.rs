@@ -7,7 +7,7 @@ use gerrow_record::Event;
 
 use super::ByzantineMode;
 
-const FLUSH_INTERVAL_NS: i64 = 1_000_000_000;
+pub const FLUSH_INTERVAL_NS: i64 = 1_000_000_000;
 
 #[derive(Debug, Default)]
 pub struct Counters {

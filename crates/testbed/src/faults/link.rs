@@ -62,9 +62,39 @@ impl DelayQueue {
 
 /// The state of one link direction when it was last used.
 #[derive(Clone, Copy, Debug)]
-struct Observation {
+pub struct Observation {
     time_ns: i64,
     is_down: bool,
+}
+
+pub fn draw_event(probability: f64, generator: &mut Generator) -> bool {
+    probability > 0.0 && generator.random::<f64>() < probability
+}
+
+/// With bursts, a link direction is a two-state Markov process. Its state relaxes exponentially to the mean
+/// loss, so one draw for each datagram samples it exactly, without timers.
+pub fn draw_loss(
+    host_ns: i64,
+    conditions: &LinkConditions,
+    observation: &mut Option<Observation>,
+    generator: &mut Generator,
+) -> bool {
+    let &LinkConditions { loss, loss_burst_ms, .. } = conditions;
+    if loss_burst_ms <= 0.0 || loss >= 1.0 {
+        return draw_event(loss, generator);
+    }
+    let probability = observation.map_or(loss, |previous| {
+        let elapsed_ms = (host_ns - previous.time_ns) as f64 / 1e6;
+        loss + (f64::from(previous.is_down) - loss) * libm::exp(-elapsed_ms / (loss_burst_ms * (1.0 - loss)))
+    });
+    observation.insert(Observation { time_ns: host_ns, is_down: draw_event(probability, generator) }).is_down
+}
+
+/// Flips up to 8 bits.
+pub fn corrupt_bytes(bytes: &mut [u8], generator: &mut Generator) {
+    if let Some(byte) = bytes.choose_mut(generator) {
+        *byte ^= generator.random_range(1..=u8::MAX);
+    }
 }
 
 /// The outgoing links of one process.
@@ -99,16 +129,18 @@ impl Links {
             let (receiver, class) = (*receiver, *class);
             let conditions = state.get_link(self.sender, receiver);
             counters.sent_datagrams += 1;
-            if state.blocked_receivers.has_any(receiver) || self.draw_loss(host_ns, receiver, conditions) {
+            if state.blocked_receivers.has_any(receiver)
+                || draw_loss(host_ns, conditions, &mut self.observations[receiver.get_index()], &mut self.generator)
+            {
                 counters.dropped_datagrams += 1;
                 return true;
             }
-            let mut duplicate = self.draw_event(conditions.duplicate).then(|| datagram.clone());
+            let mut duplicate = draw_event(conditions.duplicate, &mut self.generator).then(|| datagram.clone());
             let max_delay_ms = conditions.delay_ms + conditions.jitter_ms;
             let is_held =
                 max_delay_ms > if state.local_receivers.has_any(receiver) { MAX_RECEIVER_DELAY_MS } else { 0.0 };
             for copy in iter::once(datagram).chain(&mut duplicate) {
-                if self.draw_event(conditions.corrupt) {
+                if draw_event(conditions.corrupt, &mut self.generator) {
                     *copy = self.corrupt_copy(copy.clone(), bytes);
                 }
                 if max_delay_ms == 0.0 {
@@ -132,33 +164,11 @@ impl Links {
         actions.append(&mut duplicates);
     }
 
-    fn draw_event(&mut self, probability: f64) -> bool {
-        probability > 0.0 && self.generator.random::<f64>() < probability
-    }
-
-    /// With bursts, a link direction is a two-state Markov process. Its state relaxes exponentially to the mean
-    /// loss, so one draw for each datagram samples it exactly, without timers.
-    fn draw_loss(&mut self, host_ns: i64, receiver: Process, conditions: &LinkConditions) -> bool {
-        let &LinkConditions { loss, loss_burst_ms, .. } = conditions;
-        if loss_burst_ms <= 0.0 || loss >= 1.0 {
-            return self.draw_event(loss);
-        }
-        let probability = self.observations[receiver.get_index()].map_or(loss, |previous| {
-            let elapsed_ms = (host_ns - previous.time_ns) as f64 / 1e6;
-            loss + (f64::from(previous.is_down) - loss) * libm::exp(-elapsed_ms / (loss_burst_ms * (1.0 - loss)))
-        });
-        let is_down = self.draw_event(probability);
-        self.observations[receiver.get_index()] = Some(Observation { time_ns: host_ns, is_down });
-        is_down
-    }
-
     /// Appends a copy of `datagram` with up to 8 flipped bits to `bytes`, and returns its range.
     fn corrupt_copy(&mut self, datagram: Range<usize>, bytes: &mut Vec<u8>) -> Range<usize> {
         let start = bytes.len();
         bytes.extend_from_within(datagram);
-        if let Some(byte) = bytes[start..].choose_mut(&mut self.generator) {
-            *byte ^= self.generator.random_range(1..=u8::MAX);
-        }
+        corrupt_bytes(&mut bytes[start..], &mut self.generator);
         start..bytes.len()
     }
 }

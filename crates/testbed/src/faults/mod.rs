@@ -7,6 +7,7 @@ mod arrivals;
 mod byzantine;
 mod clock;
 mod counters;
+mod ground_link;
 mod link;
 mod node;
 mod state;
@@ -15,6 +16,8 @@ mod tests;
 mod trigger;
 
 pub use arrivals::EarlyArrivals;
+pub use ground_link::GroundLinkEmulator;
+pub(crate) use link::corrupt_bytes;
 pub use node::FaultyNode;
 pub use state::{ByzantineMode, ClockFault, CommandTrigger, FaultState, LinkConditions, TriggerPoint, TriggerSignal};
 

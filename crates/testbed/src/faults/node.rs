@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use gerrow_law::Law;
 use gerrow_protocol::config::NodeConfig;
+use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::message::Condition;
 use gerrow_protocol::node::{Action, DiscreteReply, LogReply, Node, Outbox, SurfaceReport, Wakeup};
 use gerrow_protocol::wire::peek_header;
@@ -69,6 +70,10 @@ impl<N: Node> FaultyNode<N> {
         if previous.clock_faults != self.state.clock_faults {
             self.clock.replace_faults(host_ns, &previous.clock_faults, &self.state.clock_faults);
         }
+    }
+
+    pub fn get_fault_state(&self) -> &FaultState {
+        &self.state
     }
 
     /// Returns the `now_ns` for a direct call of the inner node.
@@ -158,6 +163,11 @@ impl<N: Node> Node for FaultyNode<N> {
 
     fn set_condition(&mut self, condition: Condition, is_active: bool) {
         self.inner.set_condition(condition, is_active);
+    }
+
+    fn replace_keys(&mut self, keys: &KeyRing) {
+        self.inner.replace_keys(keys);
+        self.adversary.iter_mut().for_each(|adversary| adversary.replace_keys(keys));
     }
 
     fn poll(&mut self, host_ns: i64, outbox: &mut Outbox) -> Wakeup {

@@ -8,13 +8,14 @@ use super::convert_ms_to_ns;
 
 /// The largest `delay_ms`, `jitter_ms` and `loss_burst_ms`.
 const MAX_LINK_TIME_MS: f64 = 600_000.0;
+const MAX_RATE_KBIT_S: f64 = 100_000_000.0;
 
 /// Everything that is wrong with one process. The default is a healthy process on perfect links.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultState {
     /// Applies to what the process sends to onboard processes.
     pub bus: LinkConditions,
-    /// Applies to what the process sends to the gateway, and to all that the gateway sends.
+    /// The gateway applies it to the packets of both directions.
     pub ground_link: LinkConditions,
     /// Datagrams to these processes are dropped.
     pub blocked_receivers: ProcessSet,
@@ -31,15 +32,14 @@ pub struct FaultState {
 }
 
 impl FaultState {
+    /// The relays carry the datagrams to and from the gateway, and `ground_link` applies to their packets.
     pub fn get_link(&self, sender: Process, receiver: Process) -> &LinkConditions {
-        if sender == Process::GATEWAY || receiver == Process::GATEWAY { &self.ground_link } else { &self.bus }
+        if sender == Process::GATEWAY || receiver == Process::GATEWAY { &LinkConditions::PERFECT } else { &self.bus }
     }
 
     /// Returns the state for a node whose driver delays the datagrams.
     pub fn clone_without_delays(&self) -> Self {
-        let [bus, ground_link] =
-            [self.bus, self.ground_link].map(|link| LinkConditions { delay_ms: 0.0, jitter_ms: 0.0, ..link });
-        Self { bus, ground_link, ..self.clone() }
+        Self { bus: LinkConditions { delay_ms: 0.0, jitter_ms: 0.0, ..self.bus }, ..self.clone() }
     }
 
     /// Cuts the process off from `peers`. Their own states need no change.
@@ -65,15 +65,36 @@ pub struct LinkConditions {
     pub delay_ms: f64,
     /// The upper bound of a uniform extra delay.
     pub jitter_ms: f64,
+    /// Of the ground link only: each aircraft's limit in each direction, in IP bytes.
+    pub rate_kbit_s: Option<f64>,
 }
 
 impl LinkConditions {
+    const PERFECT: Self = Self {
+        loss: 0.0,
+        loss_burst_ms: 0.0,
+        duplicate: 0.0,
+        corrupt: 0.0,
+        delay_ms: 0.0,
+        jitter_ms: 0.0,
+        rate_kbit_s: None,
+    };
+
     pub fn draw_delay_ns(&self, random: &mut impl Rng) -> i64 {
         convert_ms_to_ns(self.delay_ms + self.jitter_ms * random.random::<f64>())
     }
 
     /// Checks each value. The error names the key as `table.key`.
     pub fn validate_ranges(&self, table: &str) -> Result<(), String> {
+        match self.rate_kbit_s {
+            Some(_) if table != "ground_link" => {
+                return Err(format!("{table}.rate_kbit_s is set; only [ground_link] has a rate"));
+            }
+            Some(rate) if !(1.0..=MAX_RATE_KBIT_S).contains(&rate) => {
+                return Err(format!("{table}.rate_kbit_s is {rate}; expected 1 to {MAX_RATE_KBIT_S}"));
+            }
+            _ => {}
+        }
         let values = [
             ("loss", self.loss, 1.0),
             ("loss_burst_ms", self.loss_burst_ms, MAX_LINK_TIME_MS),

@@ -11,7 +11,7 @@ use gerrow_protocol::message::{
 };
 use gerrow_protocol::node::{Action, Node, Outbox, TrafficClass, Wakeup};
 use gerrow_protocol::wire::{Codec, decode_unauthenticated};
-use gerrow_record::{CommandAction, CommandSpec, Digest, Event, FRAME_NS, Frame, Process, Sequence};
+use gerrow_record::{CommandSpec, Digest, Event, FRAME_NS, Frame, Process, Sequence, reference};
 
 use super::*;
 
@@ -158,11 +158,18 @@ fn bursts_have_the_mean_loss_and_the_mean_length() {
 }
 
 #[test]
-fn ground_link_conditions_apply_only_to_the_gateway() {
-    let ground_link = LinkConditions { loss: 1.0, ..LinkConditions::default() };
-    let mut node = create_node(FaultState { ground_link, ..FaultState::default() });
-    assert!(list_datagrams(&send_payload(&mut node, 0, Process::GATEWAY)).is_empty());
-    assert_eq!(list_datagrams(&send_payload(&mut node, 0, Process::SURFACES)), [PAYLOAD]);
+fn ground_link_sends_at_its_rate_in_ip_bytes_and_queues_one_second() {
+    let conditions = LinkConditions { rate_kbit_s: Some(8.0), delay_ms: 500.0, ..LinkConditions::default() };
+    let mut link = GroundLinkEmulator::new(0, 0);
+    for direction in [gerrow_relay::Direction::FromAircraft, gerrow_relay::Direction::ToAircraft] {
+        let mut arrivals_ms = Vec::new();
+        for _ in 0..20 {
+            link.transmit_packet(0, &conditions, direction, &[0; 222], |_, time_ns| {
+                arrivals_ms.push(time_ns / 1_000_000)
+            });
+        }
+        assert_eq!(arrivals_ms, [750, 1000, 1250, 1500, 1750]);
+    }
 }
 
 #[test]
@@ -218,7 +225,7 @@ fn clock_steps_once_and_keeps_its_offset_after_the_fault() {
 fn create_delivering_controller(point: TriggerPoint) -> TestNode {
     let trigger = Some(CommandTrigger { occurrence: 1, point, signal: TriggerSignal::Stop });
     let mut node = create_node(FaultState { trigger, ..FaultState::default() });
-    let spec = CommandSpec { id: "cargo".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
+    let spec = CommandSpec { id: "cargo".parse().unwrap(), action: reference::RELEASE_CARGO, value: <_>::default() };
     let (id, frame) = (Some(spec.id.clone()), Frame(0));
     let body = Command {
         spec,
@@ -226,25 +233,30 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         expiry: Frame(9),
         predecessor: None,
         ancestry: Ancestry::Version2,
+        version: 1,
         is_last_version: true,
+        released_frame_count: 0,
         incarnation: Default::default(),
     };
     let command = SignedCommand::new(&create_codec(Process::GATEWAY).keys, body);
     let record = FrameRecord {
+        retained: <_>::default(),
+        telemetry: <_>::default(),
         frame,
         parent: Digest::GENESIS,
         inputs: FrameInputs::default(),
         state_digest: Digest::GENESIS,
-        setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+        setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 }.into(),
         epoch: Default::default(),
         is_ordinary: false,
         setpoint_history: Default::default(),
         output: Values::default(),
         sensor_flags: SensorFlags::default(),
+        selected_sample: Default::default(),
     };
     let (codec, script) = (create_codec(SENDER), get_script(&mut node));
-    // The variant index and the fields of the protocol's private `Stored::ChainV3`.
-    let stored_entry = (4_u8, ChainEntry::Signed(LogEntry { command: command.clone(), receipt: None }));
+    // The variant index and the fields of the protocol's private `Stored::ChainV5`.
+    let stored_entry = (6_u8, ChainEntry::Signed(LogEntry { command: command.clone(), receipt: None }));
     script.actions.push(Action::Append(postcard::to_stdvec(&stored_entry).unwrap()));
     script.record_event(Event::Sent { frame, id });
     let message = Message::CommandDelivery(CommandDelivery { frame, command, tags: [None; 3] });

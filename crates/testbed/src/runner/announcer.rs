@@ -2,7 +2,7 @@
 //!
 //! Two hosts that each observe which controller is active can disagree, and the fault then hits both controllers or
 //! neither. So one host observes and announces. An announcement is resent until it is acknowledged: it may be late,
-//! but the hosts never act on different answers (journal/fault-schedule.md).
+//! but the hosts never act on different answers (journal/decisions/fault-schedule.md).
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
@@ -78,25 +78,24 @@ struct SendTimer {
 }
 
 pub struct Announcer {
-    addresses: AddressBook,
     transport: Transport,
     /// By receiver and announcement.
     unacknowledged: BTreeMap<(Ipv4Addr, Announcement), SendTimer>,
 }
 
 impl Announcer {
-    pub fn bind_socket(addresses: AddressBook, own_address: SocketAddrV4, secret: &[u8]) -> anyhow::Result<Self> {
+    pub fn bind_socket(own_address: SocketAddrV4, secret: &[u8]) -> anyhow::Result<Self> {
         let socket = UdpSocket::bind(own_address)
             .with_context(|| format!("cannot bind the runner's UDP address {own_address}"))?;
         socket.set_nonblocking(true)?;
         let key = blake3::derive_key("gerrow runner announcements, version 1", secret);
-        Ok(Self { addresses, transport: Transport { socket, own_address, key }, unacknowledged: BTreeMap::new() })
+        Ok(Self { transport: Transport { socket, own_address, key }, unacknowledged: BTreeMap::new() })
     }
 
     /// Sends `announcement` to every other host that runs one of the aircraft's processes or its gateway.
-    pub fn send_announcement(&mut self, announcement: Announcement, time_ns: i64) {
-        let hosts = self.addresses.fleet.list_hosts(announcement.aircraft);
-        let receivers = hosts.into_iter().map(|host_index| self.addresses.get_host_address(host_index));
+    pub fn send_announcement(&mut self, addresses: &AddressBook, announcement: Announcement, time_ns: i64) {
+        let hosts = addresses.fleet.list_hosts(announcement.aircraft);
+        let receivers = hosts.into_iter().map(|host_index| addresses.get_host_address(host_index));
         for receiver in receivers.filter(|receiver| receiver != self.transport.own_address.ip()) {
             let timer = SendTimer { deadline_ns: time_ns, interval_ns: MIN_RESEND_INTERVAL_NS };
             self.unacknowledged.insert((receiver, announcement), timer);
@@ -167,9 +166,9 @@ mod tests {
         );
         let book = AddressBook::resolve_hosts(fleet).unwrap();
         let addresses = list_runner_addresses(&book).unwrap();
-        let bind_host = |index: usize, secret| Announcer::bind_socket(book.clone(), addresses[index], secret).unwrap();
+        let bind_host = |index: usize, secret| Announcer::bind_socket(addresses[index], secret).unwrap();
         let (mut sender, mut foreign_host) = (bind_host(0, "secret".as_bytes()), bind_host(1, "other".as_bytes()));
-        sender.send_announcement(ANNOUNCEMENT, 0);
+        sender.send_announcement(&book, ANNOUNCEMENT, 0);
         assert_eq!(receive_announcements(&mut foreign_host), []);
         drop(foreign_host);
 

@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
+use gerrow_api::changes::{ChangeProgress, ChangeRequest};
+use gerrow_api::{CommandRequest, Fleet, GatewayInfo};
 use gerrow_fleet::ApiAddress;
 use gerrow_fleet::supervisor::Supervisor;
-use gerrow_gateway::api::{CommandRequest, Fleet};
-use gerrow_gateway::operators::{Operator, Rights, TOKEN_FILE_NAME, TokenFile};
+use gerrow_law::TableContent;
 use gerrow_record::{CommandId, CommandSpec, CommandState, Frame};
 use serde::Deserialize;
-use tempfile::TempDir;
 use ureq::http::header::AUTHORIZATION;
 use ureq::http::{HeaderValue, Request};
 use ureq::middleware::MiddlewareNext;
@@ -37,49 +37,44 @@ pub struct CommandReport {
 /// Lets the client reach every replica of a gateway. Those listen on their hosts' addresses, which needs a token.
 pub struct ApiAccess {
     token: String,
-    /// Holds the token file.
-    _directory: TempDir,
 }
 
 impl ApiAccess {
-    /// Gives each replicated gateway of `fleet` a token file, and a TCP port after the runner's.
+    /// Gives each replicated gateway of `fleet` the runner's token, and a TCP port after the runner's.
     pub fn configure_gateways(fleet: &mut gerrow_fleet::Fleet, secret: &[u8]) -> anyhow::Result<Self> {
         let token = blake3::Hash::from(blake3::derive_key("gerrow runner token, version 1", secret)).to_string();
-        let directory = TempDir::new()?;
-        let (path, operator) =
-            (directory.path().join(TOKEN_FILE_NAME), Operator { name: "runner".to_owned(), rights: Rights::Hazardous });
-        TokenFile::update_file(&path, |tokens| {
-            tokens.insert_token(operator, &token);
-            Ok(())
-        })?;
         let ports = usize::from(fleet.base_port) + fleet.count_ports() + 1..;
         for (gateway, port) in fleet.gateways.iter_mut().filter(|gateway| gateway.host_indexes.len() > 1).zip(ports) {
             gateway.api_address =
                 ApiAddress::HostPort(port.try_into().context("--base-port leaves no port for a gateway")?);
-            gateway.token_file = Some(path.clone());
+            gateway.runner_token = Some(token.clone());
         }
-        Ok(Self { token, _directory: directory })
+        Ok(Self { token })
     }
 
     /// Returns the API of the aircraft's gateway, if this host has one of its replicas.
     pub fn connect_gateway(&self, supervisor: &Supervisor, aircraft: u32) -> Option<GatewayApi> {
         let local_address = supervisor.get_gateway_address(aircraft)?;
+        let gateway_index = supervisor.get_fleet().get_gateway_index(aircraft);
         Some(match &supervisor.get_addresses().list_replicas(aircraft)[..] {
-            [_] => GatewayApi::new(vec![local_address], None),
-            replicas => GatewayApi::new(replicas.iter().map(|replica| replica.api).collect(), Some(&self.token)),
+            [_] => GatewayApi::new(gateway_index, vec![local_address], None),
+            replicas => {
+                GatewayApi::new(gateway_index, replicas.iter().map(|replica| replica.api).collect(), Some(&self.token))
+            }
         })
     }
 }
 
 pub struct GatewayApi {
     agent: Agent,
+    gateway_index: usize,
     replicas: Vec<SocketAddr>,
     /// The replica that gets requests, until one fails.
     current_index: AtomicUsize,
 }
 
 impl GatewayApi {
-    fn new(replicas: Vec<SocketAddr>, token: Option<&str>) -> Self {
+    fn new(gateway_index: usize, replicas: Vec<SocketAddr>, token: Option<&str>) -> Self {
         let authorization =
             token.map(|token| HeaderValue::try_from(format!("Bearer {token}")).expect("a token is ASCII"));
         let add_token = move |mut request: Request<SendBody>, next: MiddlewareNext| {
@@ -94,7 +89,7 @@ impl GatewayApi {
             .timeout_recv_response(Some(REQUEST_TIMEOUT))
             .max_idle_connections(MAX_CONNECTION_COUNT)
             .max_idle_connections_per_host(MAX_CONNECTION_COUNT);
-        Self { agent: config.build().into(), replicas, current_index: AtomicUsize::new(0) }
+        Self { agent: config.build().into(), gateway_index, replicas, current_index: AtomicUsize::new(0) }
     }
 
     pub fn count_replicas(&self) -> usize {
@@ -108,31 +103,52 @@ impl GatewayApi {
         send: impl FnOnce(String) -> Result<T, ureq::Error>,
     ) -> Result<T, ureq::Error> {
         let index = self.current_index.load(Relaxed);
-        send(format!("http://{}/v1/{path}", self.replicas[index])).inspect_err(|error| {
-            if !matches!(error, ureq::Error::StatusCode(400..500)) {
-                let _ = self.current_index.compare_exchange(index, (index + 1) % self.replicas.len(), Relaxed, Relaxed);
-            }
-        })
+        send(format!("http://{}/gateways/{}/v1/{path}", self.replicas[index], self.gateway_index)).inspect_err(
+            |error| {
+                if !matches!(error, ureq::Error::StatusCode(400..500)) {
+                    let _ =
+                        self.current_index.compare_exchange(index, (index + 1) % self.replicas.len(), Relaxed, Relaxed);
+                }
+            },
+        )
     }
 
     pub fn submit_command(
         &self,
         aircraft: u32,
         spec: &CommandSpec,
+        table: Option<&TableContent>,
         ttl_ms: u32,
-        is_new_id: bool,
     ) -> Result<CommandReport, ureq::Error> {
         let CommandSpec { id, action, value } = spec;
         let body = CommandRequest {
             id: id.to_string(),
             action: action.to_string(),
-            value: *value,
+            value: action.get_definition().format_request(value, table),
             ttl_ms: Some(ttl_ms),
-            is_new_id,
             ..Default::default()
         };
         self.send_request(&format!("aircraft/{aircraft}/commands"), |url| {
             self.agent.post(url).send_json(body)?.body_mut().read_json()
+        })
+    }
+
+    /// The inner error is the gateway's reason for a refusal.
+    pub fn submit_change(&self, request: &ChangeRequest) -> Result<Result<ChangeProgress, String>, ureq::Error> {
+        self.send_request("fleet/changes", |url| {
+            let mut response = self.agent.post(url).config().http_status_as_error(false).build().send_json(request)?;
+            match response.status().as_u16() {
+                200 => response.body_mut().read_json().map(Ok),
+                400..500 => response.body_mut().read_to_string().map(Err),
+                code => Err(ureq::Error::StatusCode(code)),
+            }
+        })
+    }
+
+    pub fn fetch_id_prefix(&self) -> Result<String, ureq::Error> {
+        self.send_request("gateway", |url| {
+            let info: GatewayInfo = self.agent.get(url).call()?.body_mut().read_json()?;
+            info.id_prefix.ok_or(ureq::Error::StatusCode(503))
         })
     }
 
@@ -151,7 +167,9 @@ impl GatewayApi {
         &self,
         replica_index: usize,
     ) -> Result<impl Iterator<Item = CommandReport> + use<>, ureq::Error> {
-        let request = self.agent.get(format!("http://{}/v1/events", self.replicas[replica_index]));
+        let request = self
+            .agent
+            .get(format!("http://{}/gateways/{}/v1/events", self.replicas[replica_index], self.gateway_index));
         let stream = request.config().timeout_recv_response(None).build().call()?.into_body().into_reader();
         let mut is_command = false;
         Ok(BufReader::new(stream).lines().map_while(Result::ok).filter_map(move |line| {

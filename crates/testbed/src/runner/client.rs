@@ -13,12 +13,13 @@ use std::thread;
 use std::time::Duration;
 
 use gerrow_fleet::supervisor::EventSender;
+use gerrow_law::TableContent;
 use gerrow_record::{CommandId, CommandSpec, Event, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use super::api::{CommandReport, GatewayApi, MAX_CONNECTION_COUNT};
 use super::sleep_until;
-use crate::scenario::{ClientLedger, Submission};
+use crate::scenario::{ClientLedger, Submission, is_random_traffic_id};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(1000);
@@ -32,8 +33,10 @@ pub struct ClientPlan {
 struct AircraftQueue {
     ledger: ClientLedger,
     /// The submissions that are due. The first stays here until the gateway has accepted it.
-    due_commands: VecDeque<CommandSpec>,
+    due_commands: VecDeque<Submission>,
     unaccepted_count: usize,
+    /// By the ID in the schedule.
+    generated_ids: BTreeMap<CommandId, CommandId>,
 }
 
 struct ClientState {
@@ -64,9 +67,14 @@ impl Client {
             worker_count = MAX_CONNECTION_COUNT.min(worker_count + usize::from(unaccepted_count > 0));
             queues.insert(
                 aircraft,
-                Mutex::new(AircraftQueue { ledger, due_commands: VecDeque::new(), unaccepted_count }),
+                Mutex::new(AircraftQueue {
+                    ledger,
+                    due_commands: VecDeque::new(),
+                    unaccepted_count,
+                    generated_ids: BTreeMap::new(),
+                }),
             );
-            timeline.extend(submissions.into_iter().map(|next| (start_ns + next.time_ns, aircraft, next.spec)));
+            timeline.extend(submissions.into_iter().map(|next| (start_ns + next.time_ns, aircraft, next)));
         }
         timeline.sort_by_key(|&(time_ns, ..)| time_ns);
         let state = Arc::new(ClientState { api, ttl_ms, queues, events, is_stopped: AtomicBool::new(false) });
@@ -127,11 +135,11 @@ impl ClientState {
         self.update_ledger(*aircraft, |ledger| ledger.observe_state(id, *state, *bound_frame, reason.as_deref()));
     }
 
-    fn dispatch_submissions(&self, timeline: Vec<(i64, u32, CommandSpec)>, ready_sender: &Sender<u32>) {
-        for (time_ns, aircraft, spec) in timeline.into_iter().take_while(|_| self.is_running()) {
+    fn dispatch_submissions(&self, timeline: Vec<(i64, u32, Submission)>, ready_sender: &Sender<u32>) {
+        for (time_ns, aircraft, submission) in timeline.into_iter().take_while(|_| self.is_running()) {
             sleep_until(time_ns);
             let mut queue = lock_mutex(&self.queues[&aircraft]);
-            queue.due_commands.push_back(spec);
+            queue.due_commands.push_back(submission);
             if queue.due_commands.len() == 1 && ready_sender.send(aircraft).is_err() {
                 return;
             }
@@ -141,28 +149,43 @@ impl ClientState {
     fn serve_ready_aircraft(&self, ready_receiver: &Mutex<Receiver<u32>>) {
         loop {
             let Ok(aircraft) = lock_mutex(ready_receiver).recv() else { return };
-            let mut next_spec = lock_mutex(&self.queues[&aircraft]).due_commands.front().cloned();
-            while let Some(spec) = next_spec {
-                self.submit_until_accepted(aircraft, &spec);
+            let mut next_submission = lock_mutex(&self.queues[&aircraft]).due_commands.front().cloned();
+            while let Some(Submission { spec, table, .. }) = next_submission {
+                if let Some(id) = self.choose_id(aircraft, spec.id) {
+                    self.submit_until_accepted(aircraft, &CommandSpec { id, ..spec }, table.as_ref());
+                }
                 let mut queue = lock_mutex(&self.queues[&aircraft]);
                 queue.unaccepted_count -= 1;
                 queue.due_commands.pop_front();
-                next_spec = queue.due_commands.front().cloned();
+                next_submission = queue.due_commands.front().cloned();
             }
         }
     }
 
-    fn submit_until_accepted(&self, aircraft: u32, spec: &CommandSpec) {
-        let mut replaces_typed_id = false;
+    /// Returns the ID under which a scheduled command is submitted, or `None` once the client has stopped. Random traffic
+    /// gets the gateway's prefix, which its resubmission keeps. A scenario's own commands have client-chosen IDs.
+    fn choose_id(&self, aircraft: u32, scheduled_id: CommandId) -> Option<CommandId> {
+        if !is_random_traffic_id(&scheduled_id) {
+            return Some(scheduled_id);
+        }
+        while self.is_running() {
+            if let Some(id) =
+                self.api.fetch_id_prefix().ok().and_then(|prefix| format!("{prefix}{scheduled_id}").parse().ok())
+            {
+                return Some(
+                    lock_mutex(&self.queues[&aircraft]).generated_ids.entry(scheduled_id).or_insert(id).clone(),
+                );
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
+        None
+    }
+
+    fn submit_until_accepted(&self, aircraft: u32, spec: &CommandSpec, table: Option<&TableContent>) {
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
-            let (mut is_first_attempt, mut is_new_id) = (false, std::mem::take(&mut replaces_typed_id));
-            self.update_ledger(aircraft, |ledger| {
-                is_first_attempt = !ledger.has_submission(&spec.id);
-                is_new_id |= ledger.is_generated_id(&spec.id);
-                Some(ledger.register_submission(spec))
-            });
-            match self.api.submit_command(aircraft, spec, self.ttl_ms, is_new_id) {
+            self.update_ledger(aircraft, |ledger| Some(ledger.register_submission(spec)));
+            match self.api.submit_command(aircraft, spec, table, self.ttl_ms) {
                 Ok(report) => return self.observe_report(&report),
                 // A retry gets the same answer. The command is left without an outcome, which the checker reports.
                 Err(ureq::Error::StatusCode(status @ (400..=407 | 409..=428))) => {
@@ -171,12 +194,8 @@ impl ClientState {
                         spec.id
                     );
                 }
-                // An operator generates an ID in place of a typed one that was never stored, and gives up on any other.
-                Err(ureq::Error::StatusCode(503)) if !is_new_id && self.has_lost_records(aircraft, spec) => {
-                    if !is_first_attempt {
-                        return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
-                    }
-                    replaces_typed_id = true;
+                Err(ureq::Error::StatusCode(503)) if self.has_lost_records(aircraft, spec) => {
+                    return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
                 }
                 Err(_) => thread::sleep(RETRY_INTERVAL),
             }
@@ -188,6 +207,7 @@ impl ClientState {
         let Ok(fleet) = self.api.fetch_fleet() else { return false };
         let mut gaps = fleet.aircraft.iter().filter(|state| state.number == aircraft).flat_map(|state| &state.gaps);
         gaps.any(|gap| gap.actuator == spec.action.get_actuator() && gap.is_waivable && !gap.is_recovering)
+            && self.api.fetch_id_prefix().is_ok_and(|prefix| !spec.id.as_str().starts_with(&prefix))
     }
 
     fn follow_event_stream(&self, replica_index: usize) {
@@ -221,7 +241,7 @@ impl ClientState {
         let mut open = HashSet::new();
         for (&aircraft, queue) in &self.queues {
             let queue = lock_mutex(queue);
-            let id_in_flight = queue.due_commands.front().map(|spec| &spec.id);
+            let id_in_flight = queue.due_commands.front().map(|submission| &submission.spec.id);
             open.extend(
                 queue.ledger.iter_open_ids().filter(|&id| Some(id) != id_in_flight).map(|id| (aircraft, id.clone())),
             );

@@ -48,10 +48,15 @@ impl DataInventory {
         let mut run_files = &list_files(&self.data_directory) - &self.user_files;
         // The user may have added files during the run. A process writes only into its own directory.
         run_files.retain(|path| {
+            let path = path.strip_prefix("moved").unwrap_or(path);
             let has_prefix = |prefix| path.to_string_lossy().starts_with(prefix);
             let depth = path.iter().count();
-            (depth == 2 && has_prefix("gateway-") || depth == 3 && has_prefix("aircraft-"))
-                && path.file_name().and_then(OsStr::to_str).is_some_and(is_process_file_name)
+            let is_segment =
+                depth == 3 && has_prefix("gateway-") && path.iter().nth(1) == Some("journal-segments".as_ref());
+            is_segment && path.extension().is_some_and(|extension| extension == "segment" || extension == "index")
+                || (depth == 2 && has_prefix("gateway-") || depth == 3 && has_prefix("aircraft-"))
+                    && path.file_name().and_then(OsStr::to_str).is_some_and(is_process_file_name)
+                || path == Path::new("configurations")
         });
         // Without the list the next run deletes nothing.
         if let Ok(bytes) = serde_json::to_vec(&run_files) {
@@ -62,17 +67,12 @@ impl DataInventory {
 
 /// Returns whether a process can have given a file this name: that of a store or of a temporary file, or one derived from a store's.
 fn is_process_file_name(name: &str) -> bool {
-    const STORE_NAMES: [&str; 7] = [
-        "entries",
-        "checkpoint",
-        "journal.sqlite",
-        "journal.partial",
-        "journal-damage.txt",
-        "telemetry-v",
-        "telemetry.new",
-    ];
+    const STORE_NAMES: [&str; 6] =
+        ["entries", "checkpoint", "journal.sqlite", "journal.partial", "journal-damage.txt", "telemetry-v"];
     const SUFFIXES: [&str; 7] = ["new", "damaged", "diverged", "version", "wal", "shm", "journal"];
-    let is_suffix = |part: &str| SUFFIXES.contains(&part) || part.bytes().all(|byte| byte.is_ascii_digit());
+    let is_checksum = |part: &str| part.len() == 8 && part.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let is_suffix =
+        |part: &str| SUFFIXES.contains(&part) || is_checksum(part) || part.bytes().all(|byte| byte.is_ascii_digit());
     let mut remainders = STORE_NAMES.iter().filter_map(|store_name| name.strip_prefix(store_name));
     name.starts_with(".tmp") || remainders.any(|remainder| remainder.split(['.', '-']).all(is_suffix))
 }

@@ -5,13 +5,16 @@ use std::borrow::{Borrow, BorrowMut};
 use gerrow_fleet::supervisor::{Executor, FlightExecutor, GatewayProcess, Launch, OnboardProcess};
 use gerrow_gateway::UplinkNode;
 use gerrow_protocol::OnboardNode;
+use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::node::{DiscreteReply, LogReply, Node, Outbox, SurfaceReport, Wakeup};
-use gerrow_protocol::uplink::Uplink;
 use gerrow_record::{Process, ProcessSet};
+use gerrow_relay::Direction;
 use gerrow_runtime::Mailbox;
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_uplink::Uplink;
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::faults::{EarlyArrivals, FaultState, FaultyNode, TriggerSignal};
+use crate::faults::{EarlyArrivals, FaultState, FaultyNode, GroundLinkEmulator, TriggerSignal};
 
 /// A process without a mailbox, which is any outside a scenario, runs as in a flight build.
 pub struct ScenarioExecutor;
@@ -29,6 +32,7 @@ impl Executor for ScenarioExecutor {
                 fault_states,
                 arrivals: EarlyArrivals::new(own_process),
                 local_receivers,
+                ground_link: None,
             },
             |node| apply_fired_trigger(node, &replies),
         )
@@ -41,9 +45,17 @@ impl Executor for ScenarioExecutor {
         }
         process.run_uplinks(|aircraft, uplink| ScenarioNode {
             inner: FaultyNode::new(uplink, Process::GATEWAY, derive_fault_seed(launch, aircraft)),
-            fault_states: mailboxes[(aircraft - launch.aircraft) as usize].clone(),
+            // An added aircraft has the faults of the first.
+            fault_states: mailboxes
+                .get(aircraft.wrapping_sub(launch.aircraft) as usize)
+                .unwrap_or(&mailboxes[0])
+                .clone(),
             arrivals: EarlyArrivals::new(Process::GATEWAY),
             local_receivers: ProcessSet::default(),
+            ground_link: Some(Box::new(GroundLinkEmulator::new(
+                !derive_fault_seed(launch, aircraft),
+                read_monotonic_ns(),
+            ))),
         })
     }
 }
@@ -79,6 +91,8 @@ struct ScenarioNode<N> {
     fault_states: Mailbox,
     arrivals: EarlyArrivals,
     local_receivers: ProcessSet,
+    /// Only the gateway's node has one.
+    ground_link: Option<Box<GroundLinkEmulator>>,
 }
 
 impl<N: Node> ScenarioNode<N> {
@@ -112,8 +126,13 @@ impl<N: Node> Node for ScenarioNode<N> {
         self.refresh_faults(now_ns).handle_device_reply(now_ns, reply, outbox);
     }
 
+    fn replace_keys(&mut self, keys: &KeyRing) {
+        self.inner.replace_keys(keys);
+    }
+
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         self.refresh_faults(now_ns);
+        self.ground_link.iter_mut().for_each(|link| link.flush_if_due(now_ns, outbox));
         self.arrivals.poll_node(&mut self.inner, now_ns, outbox)
     }
 
@@ -135,6 +154,12 @@ impl BorrowMut<Uplink> for ScenarioNode<Uplink> {
 }
 
 impl UplinkNode for ScenarioNode<Uplink> {
+    fn transmit_packet(&mut self, host_ns: i64, direction: Direction, packet: &[u8], deliver: impl FnMut(&[u8], i64)) {
+        let conditions = self.refresh_faults(host_ns).get_fault_state().ground_link;
+        let link = self.ground_link.as_mut().expect("it is the gateway's node");
+        link.transmit_packet(host_ns, &conditions, direction, packet, deliver);
+    }
+
     fn convert_to_local_ns(&self, host_ns: i64) -> i64 {
         self.inner.convert_to_local_ns(host_ns)
     }

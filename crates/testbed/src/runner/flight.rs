@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
 
 use anyhow::{Context, bail, ensure};
 use gerrow_fleet::ProcessId;
@@ -17,15 +18,16 @@ use super::client::{Client, ClientPlan};
 use super::directory::{History, read_history};
 use super::driver::FaultDriver;
 use super::observer::estimate_frame;
+use super::operator::Operator;
 use super::probe::StallProbe;
 use super::{Interrupted, Phase, RunConfig, RunMeasurements, sleep_until};
 use crate::scenario::{
-    AircraftSchedule, ClientLedger, Schedule, Submission, convert_milliseconds_to_ns, convert_seconds_to_ns,
+    ClientLedger, Schedule, SlowHosts, Submission, convert_milliseconds_to_ns, convert_seconds_to_ns,
 };
 
 const SECOND_NS: i64 = 1_000_000_000;
-/// The longest sleep, which bounds the reaction to a signal or to an unexpected exit.
-const TICK_NS: i64 = 100_000_000;
+/// The longest sleep, which bounds the reaction to a signal, an unexpected exit or a new configuration.
+const TICK_NS: i64 = FRAME_NS;
 const START_TIMEOUT_NS: i64 = 60 * SECOND_NS;
 /// How long aircraft that fly wait for a gateway to receive their heartbeats, which a ground link may never deliver.
 const CONTACT_TIMEOUT_NS: i64 = 5 * SECOND_NS;
@@ -60,13 +62,21 @@ impl Flight<'_> {
         manifest: &mut Manifest,
     ) -> anyhow::Result<RunMeasurements> {
         let scenario = &self.config.scenario;
-        let probe = StallProbe::start_process(supervisor, manifest.host_index as usize)?;
+        let probe = StallProbe::start_process(supervisor)?;
         manifest.process_count += 1;
         let start_up_ns = self.wait_until_flying(supervisor)?;
         let start_ns = self.start_ns.unwrap_or_else(|| read_monotonic_ns() + LEAD_NS);
         let options = RuntimeOptions::read_environment(supervisor.get_fleet())?;
-        let mut driver = FaultDriver::new(scenario, supervisor, announcer, start_ns);
+        let mut driver = FaultDriver::new(
+            scenario,
+            supervisor,
+            announcer,
+            (SlowHosts::new(scenario, &schedule), manifest.host_index as usize),
+            &probe,
+            start_ns,
+        );
         let clients = self.load_schedule(&mut driver, schedule, manifest.host_index as usize, start_ns)?;
+        let operators = self.start_operators(driver.get_supervisor(), start_ns);
         if options.uses_realtime {
             // The supervisor has warned if it is not permitted.
             let _ = set_realtime_priority(DRIVER_PRIORITY);
@@ -88,6 +98,7 @@ impl Flight<'_> {
         let is_settled = |supervisor: &Supervisor| {
             self.start_ns.is_none()
                 && clients.iter().all(Client::is_settled)
+                && operators.iter().all(JoinHandle::is_finished)
                 && supervisor.list_inactive_aircraft().is_empty()
         };
         let link = &scenario.ground_link;
@@ -109,6 +120,9 @@ impl Flight<'_> {
         let has_contact = |api: &GatewayApi| {
             api.fetch_fleet().is_ok_and(|fleet| fleet.aircraft.iter().all(|aircraft| aircraft.accepts_commands))
         };
+        // A gateway's start takes the validity and a few round trips.
+        let excess_round_trip_ns = self.config.scenario.tuning.extend_ground_timeout_ns(0);
+        let contact_timeout_ns = CONTACT_TIMEOUT_NS + 8 * excess_round_trip_ns;
         let mut start_up_ns = None;
         loop {
             (self.report_phase)(Phase::Starting);
@@ -130,7 +144,7 @@ impl Flight<'_> {
                     return Ok(None);
                 }
                 (None, Some(flying_ns))
-                    if elapsed_ns > flying_ns + CONTACT_TIMEOUT_NS || apis.iter().all(has_contact) =>
+                    if elapsed_ns > flying_ns + contact_timeout_ns || apis.iter().all(has_contact) =>
                 {
                     return Ok(start_up_ns);
                 }
@@ -153,7 +167,7 @@ impl Flight<'_> {
     fn load_schedule(
         &self,
         driver: &mut FaultDriver,
-        schedule: Schedule,
+        mut schedule: Schedule,
         host_index: usize,
         start_ns: i64,
     ) -> anyhow::Result<Vec<Client>> {
@@ -165,19 +179,26 @@ impl Flight<'_> {
             let read_entry = |&aircraft: &u32| Ok((aircraft, read_history(&record, aircraft)?));
             histories = local_aircraft.par_iter().map(read_entry).collect::<anyhow::Result<_>>()?;
         }
-        let join_ns = if self.launch_ns > start_ns { read_monotonic_ns() - start_ns } else { 0 };
+        let join_ns = self.measure_join_ns(start_ns);
         let mut plans: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
-        for (aircraft, AircraftSchedule { submissions, mut occurrences }) in (0..).zip(schedule.aircraft) {
+        for aircraft in 0..scenario.count_all_aircraft() {
+            let mut occurrences = schedule.list_occurrences(aircraft);
+            occurrences.retain(|occurrence| occurrence.start_ns >= join_ns);
             if !local_aircraft.contains(&aircraft) {
+                driver.add_remote_aircraft(aircraft, occurrences);
                 continue;
             }
+            let submissions = std::mem::take(&mut schedule.aircraft[aircraft as usize].submissions);
             // Frame numbers follow Unix time, so every host records the same window, and any one's record has it.
             let first_frame = match share {
                 Some(share) => Frame::from_time_ns(convert_seconds_to_ns(share.start_time_unix_s)),
                 None => estimate_frame(driver.get_supervisor(), aircraft, start_ns)
                     .context("a flying aircraft has no clock")?,
             };
-            driver.record_event(aircraft, Event::Window { first_frame, frame_count: scenario.get_frame_count() });
+            driver.record_event(
+                aircraft,
+                Event::Window { first_frame, frame_count: scenario.count_aircraft_frames(aircraft) },
+            );
             let History { client_events, unended_faults } = histories.remove(&aircraft).unwrap_or_default();
             for fault in unended_faults {
                 let frame = first_frame + (join_ns / FRAME_NS) as u64;
@@ -186,7 +207,6 @@ impl Flight<'_> {
                     Event::Fault(Box::new(FaultEvent { phase: FaultPhase::End, frame, ..fault })),
                 );
             }
-            occurrences.retain(|occurrence| occurrence.start_ns >= join_ns);
             driver.add_aircraft(aircraft, occurrences);
             let gateway = driver.get_supervisor().normalize_id(ProcessId { aircraft, process: Process::GATEWAY });
             if driver.get_supervisor().is_primary_host(gateway) {
@@ -202,6 +222,22 @@ impl Flight<'_> {
             Some(Client::start_workers(api, plans, scenario.uplinks.ttl_ms, start_ns, events.clone()))
         };
         Ok(plans.into_iter().filter_map(start_client).collect())
+    }
+
+    /// Returns how much of the measured interval this host has missed.
+    fn measure_join_ns(&self, start_ns: i64) -> i64 {
+        if self.launch_ns > start_ns { read_monotonic_ns() - start_ns } else { 0 }
+    }
+
+    /// Starts one for each gateway whose first replica is on this host.
+    fn start_operators(&self, supervisor: &Supervisor, start_ns: i64) -> Vec<JoinHandle<()>> {
+        let is_own_gateway = |&id: &ProcessId| id.process == Process::GATEWAY && supervisor.is_primary_host(id);
+        let start_operator = |ProcessId { aircraft, .. }| {
+            let (api, times_ns) =
+                (self.api_access.connect_gateway(supervisor, aircraft)?, (start_ns, self.measure_join_ns(start_ns)));
+            Some(Operator::start_thread(&self.config.scenario, supervisor, (aircraft, api), times_ns))
+        };
+        supervisor.iter_processes().filter(is_own_gateway).filter_map(start_operator).collect()
     }
 
     /// Runs `driver` until `is_done`, or until `end_ns` after the start of the measured interval.

@@ -12,6 +12,7 @@ mod driver;
 mod executor;
 mod flight;
 mod observer;
+mod operator;
 mod probe;
 mod rpc;
 mod verdict;
@@ -24,6 +25,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use gerrow_airframe::PhysicsSetup;
 use gerrow_fleet::supervisor::{Supervisor, SupervisorConfig, create_signal_flag};
 use gerrow_fleet::{AddressBook, Fleet, HostKeys};
 use gerrow_law::Law;
@@ -99,6 +101,10 @@ pub fn run_scenario(
     for (key, probability) in [("loss", scenario.bus.loss), ("corrupt", scenario.bus.corrupt)] {
         ensure!(probability < 1.0, "bus.{key} is {probability}, so no aircraft can start; expected less than 1");
     }
+    ensure!(
+        scenario.changes.iter().all(|change| change.kind != crate::scenario::ChangeKind::Deploy {}),
+        "a [[change]] has kind = \"deploy\", which names no executable and so applies only to `gerrow sim`"
+    );
     let _output = BackgroundOutput::start()?;
     let is_interrupted = create_signal_flag(&[SIGINT, SIGTERM])?;
     // Once the processes have stopped, a signal ends the program at once again.
@@ -107,6 +113,9 @@ pub fn run_scenario(
         signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_finished))?;
     }
     scenario.validate_setpoints(law)?;
+    if scenario.airframe.external.is_none() {
+        PhysicsSetup::from_law(config.law.as_ref()).check_model()?;
+    }
     let start_ns = share.as_ref().map(|share| convert_start_time(share, scenario)).transpose()?;
     let secret = match share {
         // Each run has its own keys, so that processes left from another run on these ports fail authentication.
@@ -136,7 +145,7 @@ pub fn run_scenario(
     let (mut announcer, mut checker) = (None, None);
     if addresses.fleet.hosts.len() > 1 {
         let (fleet, runners) = (addresses.fleet.clone(), list_runner_addresses(&addresses)?);
-        announcer = Some(Announcer::bind_socket(addresses.clone(), runners[host_index], &secret)?);
+        announcer = Some(Announcer::bind_socket(runners[host_index], &secret)?);
         checker = Some(FleetChecker::start_server(
             fleet,
             runners,

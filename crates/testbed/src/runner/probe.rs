@@ -4,10 +4,11 @@
 //! fleet's and the thread wakes late, the core itself did not run. Only the lateness is reported, which understates a
 //! stall by up to one period and so never excuses a frame that the stall did not overlap.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -26,53 +27,81 @@ const MIN_STALL_NS: i64 = 2_000_000;
 const BURST_NS: i64 = 10 * FRAME_NS;
 
 /// The probe's process. Dropping this stops it.
-pub struct StallProbe(Child);
+pub struct StallProbe {
+    child: Child,
+    /// By aircraft.
+    watches: Watches,
+}
+
+type Watches = Arc<Mutex<BTreeMap<u32, Watch>>>;
+
+/// The processes of one aircraft for which stalls are recorded: the first lane, or else each one on this host.
+struct Watch {
+    processes: Vec<Process>,
+    /// `None` for every core.
+    core: Option<usize>,
+}
+
+impl Watch {
+    fn new(supervisor: &Supervisor, aircraft: u32) -> Self {
+        let fleet = supervisor.get_fleet();
+        let mut processes = Vec::from_iter(fleet.topology.iter_peers().chain([Process::AIRFRAME]));
+        processes.retain(|&process| fleet.is_on_host(ProcessId { aircraft, process }, supervisor.get_host_index()));
+        if processes.contains(&Process::SURFACES) {
+            processes = vec![Process::SURFACES];
+        }
+        // Datagrams from other hosts arrive through interrupts on any core.
+        Self { processes, core: supervisor.get_core(aircraft).filter(|_| fleet.hosts.len() == 1) }
+    }
+}
 
 impl StallProbe {
-    /// Starts the probe, and records its stalls for each first lane, and for each process on another host
-    /// than that one.
-    pub fn start_process(supervisor: &Supervisor, host_index: usize) -> anyhow::Result<Self> {
-        let (allowed_cores, fleet) = (list_allowed_cores()?, supervisor.get_fleet());
-        let is_watched = |&id: &ProcessId| {
-            let has_first_lane = supervisor.is_local(ProcessId { process: Process::SURFACES, ..id });
-            id.process == Process::SURFACES || !has_first_lane
-        };
-        let mut processes_by_core: BTreeMap<usize, Vec<ProcessId>> = BTreeMap::new();
-        for id in fleet.iter_processes(host_index).filter(is_watched) {
-            // Datagrams from other hosts arrive through interrupts on any core.
-            let own_core = supervisor.get_core(id.aircraft).filter(|_| fleet.hosts.len() == 1);
-            for core in own_core.map_or_else(|| allowed_cores.clone(), |core| vec![core]) {
-                processes_by_core.entry(core).or_default().push(id);
-            }
-        }
+    /// Starts the probe, and records its stalls for the host's aircraft.
+    pub fn start_process(supervisor: &Supervisor) -> anyhow::Result<Self> {
+        let aircraft_numbers = supervisor.get_fleet().list_aircraft(supervisor.get_host_index());
+        let watches =
+            BTreeMap::from_iter(aircraft_numbers.into_iter().map(|number| (number, Watch::new(supervisor, number))));
+        let pinned_cores: Option<BTreeSet<_>> = watches.values().map(|watch| watch.core).collect();
+        let cores = pinned_cores.filter(|cores| !cores.is_empty()).map(Vec::from_iter).unwrap_or(list_allowed_cores()?);
         let mut command = Command::new("/proc/self/exe");
-        command.arg0("gerrow").args(["run", "--stall-probe"]).args(processes_by_core.keys().map(usize::to_string));
+        command.arg0("gerrow").args(["run", "--stall-probe"]).args(cores.iter().map(usize::to_string));
         let mut child =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context("cannot start the stall probe")?;
         let (output, events) =
             (child.stdout.take().context("the stall probe has no output pipe")?, supervisor.get_event_sender());
-        thread::spawn(move || record_stalls(output, &processes_by_core, &events));
-        Ok(Self(child))
+        let watches = Watches::new(watches.into());
+        let shared_watches = watches.clone();
+        thread::spawn(move || record_stalls(output, &shared_watches, &events));
+        Ok(Self { child, watches })
+    }
+
+    /// Follows a move of the aircraft's processes.
+    pub fn watch_aircraft(&self, supervisor: &Supervisor, aircraft: u32) {
+        self.watches.lock().expect("no holder panics").insert(aircraft, Watch::new(supervisor, aircraft));
     }
 
     pub fn get_pid(&self) -> u32 {
-        self.0.id()
+        self.child.id()
     }
 }
 
 impl Drop for StallProbe {
     fn drop(&mut self) {
         // `wait` closes the probe's standard input, on which it exits.
-        let _ = self.0.wait();
+        let _ = self.child.wait();
     }
 }
 
-fn record_stalls(output: ChildStdout, processes_by_core: &BTreeMap<usize, Vec<ProcessId>>, events: &EventSender) {
+fn record_stalls(output: ChildStdout, watches: &Watches, events: &EventSender) {
     // A process that is not pinned is on every core, and a stall of the whole machine must count once.
     let mut last_ends_ns = HashMap::new();
     for line in BufReader::new(output).lines().map_while(Result::ok) {
         let Ok((core, start_ns, end_ns)) = serde_json::from_str::<(usize, i64, i64)>(&line) else { continue };
-        for &id in processes_by_core.get(&core).into_iter().flatten() {
+        let watches = watches.lock().expect("no holder panics");
+        let stalled = watches.iter().filter(|(_, watch)| watch.core.is_none_or(|own_core| own_core == core));
+        for id in stalled
+            .flat_map(|(&aircraft, watch)| watch.processes.iter().map(move |&process| ProcessId { aircraft, process }))
+        {
             let last_end_ns = last_ends_ns.entry(id).or_insert(start_ns);
             let duration_ns = end_ns - start_ns.max(*last_end_ns);
             if duration_ns >= MIN_STALL_NS {

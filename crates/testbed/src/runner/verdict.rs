@@ -1,9 +1,9 @@
-//! One report for a run on several hosts (journal/distributed-check.md).
+//! One report for a run on several hosts (journal/decisions/distributed-check.md).
 //!
 //! The first host that answers is the *coordinator*. It gives each live host a share of the aircraft, whose files that
 //! host fetches and checks. It then merges their reports, and every host gets the result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{SocketAddrV4, TcpListener};
 use std::path::{Component, Path, PathBuf};
@@ -38,10 +38,10 @@ enum Request {
     Files {
         aircraft: u32,
     },
-    Check {
-        aircraft: Vec<u32>,
-        live_hosts: Vec<usize>,
-    },
+    /// The aircraft of which the host has a record, once that is complete.
+    Aircraft,
+    /// By aircraft, the live hosts that have or should have its record.
+    Check(BTreeMap<u32, BTreeSet<usize>>),
     Verdict,
 }
 
@@ -128,8 +128,9 @@ impl FleetChecker {
         Ok(match request {
             Request::Ping => postcard::to_stdvec(&())?,
             Request::Files { aircraft } => postcard::to_stdvec(&self.read_files(aircraft)?)?,
-            Request::Check { aircraft, live_hosts } => {
-                let reports = aircraft.par_iter().map(|&aircraft| self.check_aircraft(aircraft, &live_hosts));
+            Request::Aircraft => postcard::to_stdvec(&Record::list_aircraft(&self.directory)?)?,
+            Request::Check(recorders) => {
+                let reports = recorders.into_par_iter().map(|(aircraft, hosts)| self.check_aircraft(aircraft, hosts));
                 postcard::to_stdvec(&merge_reports(reports.collect())?.encode_report())?
             }
             Request::Verdict => postcard::to_stdvec(self.verdict.wait())?,
@@ -155,9 +156,7 @@ impl FleetChecker {
         Ok(directory)
     }
 
-    fn check_aircraft(&self, aircraft: u32, live_hosts: &[usize]) -> anyhow::Result<Report> {
-        let mut hosts = self.fleet.list_hosts(aircraft);
-        hosts.retain(|host| live_hosts.contains(host));
+    fn check_aircraft(&self, aircraft: u32, mut hosts: BTreeSet<usize>) -> anyhow::Result<Report> {
         // Its manifest describes the flight even if all of the aircraft's hosts are lost.
         hosts.insert(self.host_index);
         let root = tempfile::tempdir()?;
@@ -166,15 +165,29 @@ impl FleetChecker {
         Ok(check_aircraft_subset(&record, &self.law, &[aircraft])?)
     }
 
+    /// Returns, by aircraft, those of `live_hosts` that it began on or has moved to.
+    fn list_recorders(&self, live_hosts: &[usize]) -> anyhow::Result<BTreeMap<u32, BTreeSet<usize>>> {
+        let live_set = BTreeSet::from_iter(live_hosts.iter().copied());
+        let list_base_hosts = |aircraft| (aircraft, &self.fleet.list_hosts(aircraft) & &live_set);
+        let mut recorders = BTreeMap::from_iter((0..self.fleet.aircraft_count).map(list_base_hosts));
+        let replies = map_concurrently(live_hosts.len(), |index| {
+            self.call_host::<Vec<u32>>(live_hosts[index], &Request::Aircraft)
+        });
+        for (&host, reply) in live_hosts.iter().zip(replies) {
+            reply?.into_iter().for_each(|aircraft| _ = recorders.entry(aircraft).or_default().insert(host));
+        }
+        Ok(recorders)
+    }
+
     fn coordinate_check(&self) -> anyhow::Result<Verdict> {
         let (root, all_hosts) = (tempfile::tempdir()?, 0..self.addresses.len());
         // No aircraft has this number, so each host sends only its manifest.
-        let manifests =
-            map_concurrently(all_hosts.len(), |host| self.fetch_files(host, self.fleet.aircraft_count, root.path()));
+        let manifests = map_concurrently(all_hosts.len(), |host| self.fetch_files(host, u32::MAX, root.path()));
         let (live_hosts, lost_hosts): (Vec<_>, Vec<_>) = all_hosts.partition(|&host| manifests[host].is_ok());
+        let recorders = self.list_recorders(&live_hosts)?;
         let check_share = |index: usize| {
-            let aircraft = (index as u32..self.fleet.aircraft_count).step_by(live_hosts.len()).collect();
-            let request = Request::Check { aircraft, live_hosts: live_hosts.clone() };
+            let share = recorders.iter().skip(index).step_by(live_hosts.len());
+            let request = Request::Check(share.map(|(&aircraft, hosts)| (aircraft, hosts.clone())).collect());
             // A host with a full disk can serve its files and not check.
             let reply = self
                 .call_host(live_hosts[index], &request)

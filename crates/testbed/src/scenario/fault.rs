@@ -13,6 +13,7 @@ use crate::faults::ByzantineMode;
 const MAX_STEP_MS: f64 = 1e9;
 const MAX_DRIFT_PPM: f64 = 500_000.0;
 const MAX_PER_MINUTE: f64 = 1e6;
+const DEFAULT_SLOW_SHARE: f64 = 0.35;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "FaultEntry")]
@@ -47,6 +48,10 @@ pub enum FaultKind {
     Clock {
         step_ms: f64,
         drift_ppm: f64,
+    },
+    /// See [`super::SlowHosts`].
+    Slow {
+        share: f64,
     },
 }
 
@@ -85,13 +90,14 @@ impl FaultKind {
             Self::Partition { .. } => "partition",
             Self::Byzantine { .. } => "byzantine",
             Self::Clock { .. } => "clock",
+            Self::Slow { .. } => "slow",
         }
     }
 
     /// Returns the `mode` of the fault's events.
     pub fn get_mode_name(&self) -> Option<&'static str> {
         match self {
-            Self::Pause | Self::Spin | Self::Partition { .. } => None,
+            Self::Pause | Self::Spin | Self::Partition { .. } | Self::Slow { .. } => None,
             Self::Kill { disk: RestartDisk::Keep } => Some("keep"),
             Self::Kill { disk: RestartDisk::Stale } => Some("stale"),
             Self::Kill { disk: RestartDisk::Damaged } => Some("damaged"),
@@ -155,6 +161,7 @@ enum KindName {
     Partition,
     Byzantine,
     Clock,
+    Slow,
 }
 
 #[derive(Deserialize)]
@@ -198,6 +205,7 @@ struct FaultEntry {
     mode: Option<ByzantineMode>,
     step_ms: Option<f64>,
     drift_ppm: Option<f64>,
+    share: Option<f64>,
 }
 
 impl NameList {
@@ -245,12 +253,20 @@ impl FaultEntry {
             ("mode", self.mode.is_some(), KindName::Byzantine, "byzantine"),
             ("step_ms", self.step_ms.is_some(), KindName::Clock, "clock"),
             ("drift_ppm", self.drift_ppm.is_some(), KindName::Clock, "clock"),
+            ("share", self.share.is_some(), KindName::Slow, "slow"),
         ] {
             ensure!(!is_present || kind == self.kind, "`{key}` applies only to kind = \"{kind_name}\"");
         }
         Ok(match self.kind {
             KindName::Pause => FaultKind::Pause,
             KindName::Spin => FaultKind::Spin,
+            KindName::Slow => {
+                let share = self.share.unwrap_or(DEFAULT_SLOW_SHARE);
+                check_range("share", share, 0.001..=1.0)?;
+                let is_host = matches!(targets, [Target::Host(_)]);
+                ensure!(is_host, "kind = \"slow\" needs the `target` \"host\" or \"host:INDEX\"");
+                FaultKind::Slow { share }
+            }
             KindName::Kill => FaultKind::Kill { disk: self.disk.unwrap_or_default() },
             KindName::Partition => {
                 let peers = self.peers.as_ref().map_or(Ok(Vec::new()), |peers| peers.parse_targets("peers"))?;

@@ -7,10 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use gerrow_fleet::{add_multi_host_tuning, read_bounded_file, refuse_removed_tuning};
-use gerrow_gateway::setpoints::check_range as check_setpoint_range;
+use gerrow_gateway_core::setpoints::check_range as check_setpoint_range;
 use gerrow_law::LawDescription;
-use gerrow_protocol::uplink::MAX_TTL_MS;
-use gerrow_record::CommandSpec;
+use gerrow_uplink::MAX_TTL_MS;
 
 use super::{AircraftChoice, Fault, Scenario, ScriptedCommand, Timing};
 
@@ -18,6 +17,8 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_AIRCRAFT_COUNT: u32 = 20_000;
 const MAX_HOST_COUNT: usize = 10_000;
 const MAX_FAULT_ENTRY_COUNT: usize = 1000;
+/// As many as a gateway remembers.
+const MAX_CHANGE_ENTRY_COUNT: usize = 100;
 /// One week.
 pub(super) const MAX_DURATION_S: f64 = 604_800.0;
 /// The schedule is held in memory, at about 100 bytes for each uplink or fault occurrence.
@@ -132,6 +133,14 @@ impl Scenario {
         for (index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault).with_context(|| format!("[[fault]] entry {index}"))?;
         }
+        let entry_count = self.changes.len();
+        ensure!(
+            entry_count <= MAX_CHANGE_ENTRY_COUNT,
+            "there are {entry_count} [[change]] entries; the limit is {MAX_CHANGE_ENTRY_COUNT}"
+        );
+        for (index, change) in self.changes.iter().enumerate() {
+            change.validate_bounds(self).with_context(|| format!("[[change]] entry {index}"))?;
+        }
         let length = self.estimate_schedule_length();
         ensure!(
             length <= MAX_SCHEDULE_LENGTH,
@@ -144,8 +153,8 @@ impl Scenario {
     /// Rejects each `[[command]]` that the gateway would reject as invalid input under `law`.
     pub fn validate_setpoints(&self, law: &LawDescription) -> anyhow::Result<()> {
         self.commands.iter().enumerate().try_for_each(|(index, command)| {
-            let spec = CommandSpec { id: "unused".parse()?, action: command.action, value: command.value };
-            check_setpoint_range(&law.envelope, &spec, law.initial_setpoints)
+            let (spec, _) = command.parse_command(index)?;
+            check_setpoint_range(&law.envelope, &spec, law.initial_settings)
                 .with_context(|| format!("[[command]] entry {index}"))
         })
     }
@@ -175,14 +184,19 @@ impl Scenario {
         check_range("uplinks.ttl_ms", uplinks.ttl_ms, 1..=MAX_TTL_MS)
     }
 
-    fn validate_command(&self, command: &ScriptedCommand) -> anyhow::Result<()> {
-        let (at_s, duration_s) = (command.at_s, self.duration_s);
+    pub(super) fn validate_time(&self, at_s: f64) -> anyhow::Result<()> {
+        let duration_s = self.duration_s;
         ensure!(
             (0.0..duration_s).contains(&at_s),
             "`at_s` is {at_s}; expected at least 0 and less than `duration_s`, which is {duration_s}"
         );
+        Ok(())
+    }
+
+    fn validate_command(&self, command: &ScriptedCommand) -> anyhow::Result<()> {
+        self.validate_time(command.at_s)?;
         check_range("aircraft", command.aircraft, 0..=self.aircraft_count - 1)?;
-        Ok(CommandSpec { id: "unused".parse()?, action: command.action, value: command.value }.validate_value()?)
+        Ok(command.parse_command(0)?.0.validate_value()?)
     }
 
     fn validate_fault(&self, fault: &Fault) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 //! Faults may overlap on one process, so actions are not emitted for each fault. The injector derives each process's
 //! condition from all faults in progress, and emits the difference from the previous condition.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_record::{FaultEvent, FaultPhase, Frame, Process, Topology};
 
@@ -46,7 +46,7 @@ impl FaultAction {
 }
 
 /// What the driver knows at the moment of a call.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Observation {
     /// From the start of the measured interval.
     pub time_ns: i64,
@@ -84,20 +84,37 @@ pub struct FaultInjector<'a> {
     /// By process index, as of the last emitted actions.
     conditions: [(RunState, FaultState); Process::PEER_COUNT],
     are_links_faulty: bool,
+    end_ns: i64,
+    /// The host of each process that has moved.
+    moved_hosts: BTreeMap<Process, usize>,
 }
 
 impl<'a> FaultInjector<'a> {
     /// Every process starts with [`Scenario::get_link_state`]. `occurrences` are sorted by start.
     pub fn new(scenario: &'a Scenario, occurrences: Vec<Occurrence>) -> Self {
         let conditions = std::array::from_fn(|_| (RunState::Running, scenario.get_link_state()));
-        Self { scenario, pending: occurrences.into(), injections: Vec::new(), conditions, are_links_faulty: true }
+        Self {
+            scenario,
+            pending: occurrences.into(),
+            injections: Vec::new(),
+            conditions,
+            are_links_faulty: true,
+            end_ns: scenario.get_duration_ns(),
+            moved_hosts: BTreeMap::new(),
+        }
+    }
+
+    /// Ends the measured interval early, for an aircraft that retires.
+    pub fn with_end(mut self, end_ns: i64) -> Self {
+        self.pending.retain(|occurrence| occurrence.start_ns < end_ns);
+        Self { end_ns, ..self }
     }
 
     /// Returns when [`Self::poll`] is due next. The last call is at the end of the measured interval, and removes
     /// the link conditions too.
     pub fn get_deadline_ns(&self) -> Option<i64> {
         let ends = self.injections.iter().map(|injection| injection.deadline_ns);
-        let links_end = self.are_links_faulty.then(|| self.scenario.get_duration_ns());
+        let links_end = self.are_links_faulty.then_some(self.end_ns);
         ends.chain(self.pending.front().map(|occurrence| occurrence.start_ns)).chain(links_end).min()
     }
 
@@ -140,7 +157,7 @@ impl<'a> FaultInjector<'a> {
         while let Some(occurrence) = self.pending.pop_front_if(|next| next.start_ns <= observation.time_ns) {
             self.add_injection(self.create_injection(occurrence, observation), observation, &mut actions);
         }
-        self.are_links_faulty &= observation.time_ns < self.scenario.get_duration_ns();
+        self.are_links_faulty &= observation.time_ns < self.end_ns;
         self.emit_changes(&mut actions);
         actions
     }
@@ -162,9 +179,54 @@ impl<'a> FaultInjector<'a> {
         actions
     }
 
+    /// Ends the faults of the previous host of `process` for it, and starts those of `host_index`.
+    #[must_use]
+    pub fn move_process(&mut self, process: Process, host_index: usize, observation: Observation) -> Vec<FaultAction> {
+        let mut actions = Vec::new();
+        self.moved_hosts.insert(process, host_index);
+        for index in 0..self.injections.len() {
+            let previous @ Injection { occurrence, .. } = &self.injections[index];
+            let is_hit = occurrence.host_index == Some(host_index);
+            if is_hit != occurrence.host_processes.has_any(process) {
+                let Injection { has_started, deadline_ns, .. } = *previous;
+                let next =
+                    Injection { has_started, deadline_ns, ..self.create_injection(occurrence.clone(), observation) };
+                match [previous, &next].map(|injection| injection.targets.contains(&process)) {
+                    [false, true] => self.record_phase(&next, FaultPhase::Start, observation, &mut actions),
+                    [true, false] => self.record_phase(previous, FaultPhase::End, observation, &mut actions),
+                    _ => {}
+                }
+                self.injections[index] = next;
+            }
+        }
+        actions.retain(|action| action.get_process() == process);
+        self.emit_changes(&mut actions);
+        actions
+    }
+
+    /// Returns the records with which a host ends, or starts, its share of the faults in progress of `process`.
+    #[must_use]
+    pub fn list_records(&self, process: Process, phase: FaultPhase, observation: Observation) -> Vec<FaultAction> {
+        let mut actions = Vec::new();
+        for injection in self.injections.iter().filter(|injection| injection.has_started) {
+            self.record_phase(injection, phase, observation, &mut actions);
+        }
+        actions.retain(|action| action.get_process() == process);
+        actions
+    }
+
+    /// Returns the actions that give a new `process` without any fault its current condition.
+    #[must_use]
+    pub fn restore_condition(&mut self, process: Process) -> Vec<FaultAction> {
+        let mut actions = Vec::new();
+        self.conditions[process.get_index()] = (RunState::Running, FaultState::default());
+        self.emit_changes(&mut actions);
+        actions
+    }
+
     /// Returns the count of an occurrence for which it is too late to call [`Self::start_occurrence`].
     #[must_use]
-    pub fn skip_occurrence(&self, occurrence: Occurrence, observation: Observation) -> FaultAction {
+    pub fn skip_occurrence(&self, occurrence: Occurrence, observation: Observation) -> Option<FaultAction> {
         self.create_injection(occurrence, observation).create_count()
     }
 
@@ -205,7 +267,13 @@ impl<'a> FaultInjector<'a> {
         &self.scenario.faults[occurrence.entry as usize]
     }
 
-    fn create_injection(&self, occurrence: Occurrence, observation: Observation) -> Injection {
+    fn create_injection(&self, mut occurrence: Occurrence, observation: Observation) -> Injection {
+        for (&process, &host_index) in &self.moved_hosts {
+            occurrence.host_processes.remove_process(process);
+            if occurrence.host_index == Some(host_index) {
+                occurrence.host_processes.insert_process(process);
+            }
+        }
         let fault = self.get_fault(&occurrence);
         let active_index = observation.active_controller;
         let (topology, host_processes) = (self.scenario.get_topology(), occurrence.host_processes);
@@ -249,18 +317,17 @@ impl<'a> FaultInjector<'a> {
     fn start_fault(&mut self, index: usize, observation: Observation, actions: &mut Vec<FaultAction>) {
         let injection = &mut self.injections[index];
         injection.has_started = true;
-        injection.deadline_ns =
-            (observation.time_ns + injection.occurrence.duration_ns).min(self.scenario.get_duration_ns());
+        injection.deadline_ns = (observation.time_ns + injection.occurrence.duration_ns).min(self.end_ns);
         let injection = &self.injections[index];
         self.record_phase(injection, FaultPhase::Start, observation, actions);
-        actions.push(injection.create_count());
+        actions.extend(injection.create_count());
     }
 
     fn record_end(&self, injection: &Injection, observation: Observation, actions: &mut Vec<FaultAction>) {
         if injection.has_started {
             self.record_phase(injection, FaultPhase::End, observation, actions);
         } else {
-            actions.push(injection.create_count());
+            actions.extend(injection.create_count());
         }
     }
 
@@ -321,6 +388,7 @@ impl<'a> FaultInjector<'a> {
             } else if injection.targets.contains(&process) {
                 match self.get_fault(&injection.occurrence).kind {
                     FaultKind::Pause => is_paused = true,
+                    FaultKind::Slow { .. } => {}
                     FaultKind::Spin => state.spins = true,
                     FaultKind::Kill { disk } => worst_disk = worst_disk.max(Some(disk)),
                     FaultKind::Partition { one_way, .. } => {
@@ -348,12 +416,13 @@ impl Injection {
         self.trigger.filter(|&(controller, _)| controller == process).map(|(_, trigger)| trigger)
     }
 
-    fn create_count(&self) -> FaultAction {
+    /// Returns `None` for the fault of a host that has no process of this aircraft.
+    fn create_count(&self) -> Option<FaultAction> {
         // Only a target's host knows whether the target was hit.
         let controller =
             self.trigger.map(|(controller, _)| controller).filter(|controller| self.targets.contains(controller));
-        let process = controller.unwrap_or(self.targets[0]);
-        FaultAction::Count { process, entry: self.occurrence.entry as usize, is_injected: self.has_started }
+        let process = controller.or(self.targets.first().copied())?;
+        Some(FaultAction::Count { process, entry: self.occurrence.entry as usize, is_injected: self.has_started })
     }
 }
 

@@ -38,14 +38,19 @@ impl Scenario {
                 ttl_ms: Some(self.uplinks.ttl_ms),
             },
             faults: self.faults.iter().zip(&schedule.skipped_counts).map(create_entry).collect(),
-            ..Manifest::new(kind, law, self.aircraft_count)
+            // The simulator's aircraft all have a record from the start.
+            ..Manifest::new(
+                kind,
+                law,
+                if kind == FlightKind::Sim { self.count_all_aircraft() } else { self.aircraft_count },
+            )
         }
     }
 }
 
 fn convert_link(link: LinkConditions) -> LinkQuality {
-    let LinkConditions { loss, loss_burst_ms, corrupt, delay_ms, jitter_ms, duplicate: _ } = link;
-    LinkQuality { loss, loss_burst_ms, corrupt, delay_ms, jitter_ms }
+    let LinkConditions { loss, loss_burst_ms, corrupt, delay_ms, jitter_ms, duplicate: _, rate_kbit_s } = link;
+    LinkQuality { loss, loss_burst_ms, corrupt, delay_ms, jitter_ms, rate_kbit_s }
 }
 
 fn describe_fault(fault: &Fault) -> String {

@@ -1,5 +1,6 @@
 //! Scenario files, the schedule that follows from one, and the logic that the runner and the simulator share.
 
+mod change;
 mod fault;
 mod file;
 mod injection;
@@ -7,6 +8,7 @@ mod manifest;
 mod placement;
 mod schedule;
 mod simulated;
+mod slow;
 mod target;
 mod traffic;
 
@@ -14,24 +16,29 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use gerrow_fleet::{DisabledRelays, Fleet, HostAllocation, compute_gateway_aircraft};
+pub use gerrow_harness::ClientLedger;
+use gerrow_law::TableContent;
 use gerrow_protocol::config::Tuning;
-use gerrow_protocol::uplink::DEFAULT_TTL_MS;
-use gerrow_record::{CommandAction, CommandId, FRAME_NS, Topology};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, FRAME_NS, Topology};
+use gerrow_uplink::DEFAULT_TTL_MS;
 use serde::Deserialize;
 
+pub use self::change::{ChangeKind, ScriptedChange};
 pub use self::fault::{AircraftChoice, Fault, FaultKind, RestartDisk, Timing};
 pub use self::file::Overrides;
 pub use self::injection::{FaultAction, FaultInjector, Observation};
+pub(crate) use self::schedule::create_random_stream;
 pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};
 pub use self::simulated::{DeviceConditions, DiskConditions, MachineConditions, MachineProfile};
+pub use self::slow::SlowHosts;
 pub use self::target::Target;
+pub use self::traffic::is_random_traffic_id;
 use crate::faults::{FaultState, LinkConditions};
-pub use gerrow_harness::ClientLedger;
 
 /// How far apart the wall clocks of a run's hosts may be for faults to hit as scheduled.
 pub const MAX_HOST_SKEW_NS: i64 = 10 * FRAME_NS;
 
-/// A run's fleet, traffic and faults. `docs/scenarios.md` describes the file.
+/// A run's fleet, traffic and faults. `docs/reference/scenarios.md` describes the file.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
@@ -63,6 +70,12 @@ pub struct Scenario {
     pub commands: Vec<ScriptedCommand>,
     #[serde(rename = "fault", default)]
     pub faults: Vec<Fault>,
+    #[serde(rename = "change", default)]
+    pub changes: Vec<ScriptedChange>,
+    #[serde(default)]
+    pub placement: gerrow_fleet::Placement,
+    /// On unless it is false.
+    pub automatic_moves: Option<bool>,
     #[serde(default)]
     pub tuning: Tuning,
     #[serde(default)]
@@ -113,8 +126,18 @@ pub struct ScriptedCommand {
     pub at_s: f64,
     pub aircraft: u32,
     pub action: CommandAction,
-    pub value: Option<f32>,
+    #[serde(default)]
+    pub value: serde_json::Value,
     pub id: Option<CommandId>,
+}
+
+impl ScriptedCommand {
+    /// `index` is its position among the scenario's entries.
+    fn parse_command(&self, index: usize) -> anyhow::Result<(CommandSpec, Option<TableContent>)> {
+        let id = self.id.clone().map_or_else(|| format!("scripted-{index}").parse(), Ok)?;
+        let (value, table) = self.action.get_definition().parse_request(&self.value)?;
+        Ok((CommandSpec { id, action: self.action, value }, table))
+    }
 }
 
 /// The `[airframe]` table.
@@ -144,6 +167,9 @@ impl Scenario {
             uplinks: UplinkTraffic::default(),
             commands: Vec::new(),
             faults: Vec::new(),
+            changes: Vec::new(),
+            placement: <_>::default(),
+            automatic_moves: None,
             tuning: Tuning::default(),
             airframe: AirframeSettings::default(),
             disk: DiskConditions::default(),
@@ -163,7 +189,8 @@ impl Scenario {
     }
 
     pub fn create_fleet_on(&self, hosts: Vec<String>) -> Fleet {
-        Fleet::create_for_hosts(hosts, self.aircraft_count, self.gateway_count, self.get_host_allocation())
+        let fleet = Fleet::create_for_hosts(hosts, self.aircraft_count, self.gateway_count, self.get_host_allocation());
+        Fleet { has_automatic_moves: self.automatic_moves.unwrap_or(true), placement: self.placement, ..fleet }
     }
 
     fn get_host_allocation(&self) -> HostAllocation {

@@ -244,9 +244,17 @@ impl Placement<'_> {
                 && choice.map_or(!processes.is_empty(), |aircraft| processes.contains_key(&aircraft))
                 && processes.keys().all(|&aircraft| self.is_available(arrival, aircraft, start_ns))
         };
-        let processes = self.host_processes.iter().enumerate().filter(is_usable).choose_stable(random)?.1.clone();
+        let (index, processes) = self.host_processes.iter().enumerate().filter(is_usable).choose_stable(random)?;
+        let (host_index, processes) = (Some(index), processes.clone());
         let create_occurrence = |(aircraft, host_processes)| {
-            (aircraft, Occurrence { host_processes, ..self.reserve_occurrence(arrival, aircraft, start_ns, random) })
+            (
+                aircraft,
+                Occurrence {
+                    host_index,
+                    host_processes,
+                    ..self.reserve_occurrence(arrival, aircraft, start_ns, random)
+                },
+            )
         };
         Some(processes.into_iter().map(create_occurrence).collect())
     }

@@ -3,6 +3,7 @@
 //! Hosts and the simulator compute the same schedule without communicating, so only integer arithmetic, basic
 //! floating-point operations and `libm` are used. Times count from the start of the measured interval.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use gerrow_law::LawDescription;
@@ -21,6 +22,8 @@ pub struct Schedule {
     pub aircraft: Vec<AircraftSchedule>,
     /// For each `[[fault]]` entry, the occurrences that found no free aircraft or no command.
     pub skipped_counts: Vec<u64>,
+    /// One for each fault of a host, without `host_processes`. It also hits a process that moves there.
+    pub host_occurrences: Vec<Occurrence>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -35,6 +38,8 @@ pub struct AircraftSchedule {
 pub struct Submission {
     pub time_ns: i64,
     pub spec: CommandSpec,
+    /// The rows whose digest `spec` has.
+    pub table: Option<gerrow_law::TableContent>,
     pub is_resubmission: bool,
 }
 
@@ -52,8 +57,16 @@ pub struct Occurrence {
     pub seed: u64,
     /// The occurrence stops this aircraft's gateway and was drawn for another aircraft, so it hits only the gateway.
     pub is_gateway_only: bool,
-    /// This aircraft's processes on the host that the occurrence hits.
+    pub host_index: Option<usize>,
+    /// This aircraft's processes on that host.
     pub host_processes: ProcessSet,
+}
+
+impl Occurrence {
+    /// Identifies the fault of a host among the occurrences of all aircraft.
+    fn get_host_arrival(&self) -> Option<(i64, u32, usize)> {
+        Some((self.start_ns, self.entry, self.host_index?))
+    }
 }
 
 /// The command for which an occurrence waits.
@@ -73,8 +86,26 @@ impl Schedule {
     pub fn new(scenario: &Scenario, law: &LawDescription) -> Self {
         let create_aircraft_schedule = |submissions| AircraftSchedule { submissions, occurrences: Vec::new() };
         let mut aircraft: Vec<_> = draw_submissions(scenario, law).into_iter().map(create_aircraft_schedule).collect();
+        for (number, AircraftSchedule { submissions, .. }) in (0..).zip(&mut aircraft) {
+            let end_ns = scenario.get_aircraft_end_ns(number);
+            submissions.retain(|submission| submission.time_ns < end_ns || end_ns == scenario.get_duration_ns());
+        }
         let skipped_counts = place_faults(scenario, &mut aircraft);
-        Self { aircraft, skipped_counts }
+        aircraft.resize(scenario.count_all_aircraft() as usize, AircraftSchedule::default());
+        let occurrences = aircraft.iter().flat_map(|aircraft| &aircraft.occurrences);
+        let by_arrival = BTreeMap::from_iter(occurrences.filter_map(|hit| Some((hit.get_host_arrival()?, hit))));
+        let remove_processes = |hit: &Occurrence| Occurrence { host_processes: ProcessSet::default(), ..hit.clone() };
+        Self { host_occurrences: by_arrival.into_values().map(remove_processes).collect(), aircraft, skipped_counts }
+    }
+
+    /// Returns the occurrences of `aircraft` and of the hosts that it does not use at first, sorted by start.
+    pub fn list_occurrences(&self, aircraft: u32) -> Vec<Occurrence> {
+        let mut occurrences = self.aircraft[aircraft as usize].occurrences.clone();
+        let own_arrivals = BTreeSet::from_iter(occurrences.iter().map(Occurrence::get_host_arrival));
+        let is_other = |occurrence: &&Occurrence| !own_arrivals.contains(&occurrence.get_host_arrival());
+        occurrences.extend(self.host_occurrences.iter().filter(is_other).cloned());
+        occurrences.sort_by_key(|occurrence| occurrence.start_ns);
+        occurrences
     }
 
     /// Arms each trigger `MAX_HOST_SKEW_NS` before its command, even if the occurrence arrives later than that. A host
@@ -93,7 +124,7 @@ impl Schedule {
 }
 
 /// Returns an independent generator for each purpose and index, so that editing one entry leaves the others' draws.
-pub(super) fn create_random_stream(seed: u64, purpose: &str, index: usize) -> Xoshiro256PlusPlus {
+pub(crate) fn create_random_stream(seed: u64, purpose: &str, index: usize) -> Xoshiro256PlusPlus {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&seed.to_le_bytes()).update(&(index as u64).to_le_bytes()).update(purpose.as_bytes());
     Xoshiro256PlusPlus::from_seed(hasher.finalize().into())

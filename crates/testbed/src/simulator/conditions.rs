@@ -7,8 +7,9 @@
 
 use std::fmt::Write;
 
+use gerrow_checker::has_low_loss;
 use gerrow_protocol::config::Tuning;
-use gerrow_record::{CommandId, Process};
+use gerrow_record::{CommandId, LinkQuality, Process};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -42,7 +43,8 @@ const SINGLE_TARGETS: [&str; 12] = [
 const HOST_TARGETS: [&str; 3] = [r#""host""#, r#""host""#, r#"["host", "gateway"]"#];
 const TWO_CHANNELS: &str = r#"["channel", "channel"]"#;
 const BOTH_CONTROLLERS: &str = r#"["controller:0", "controller:1"]"#;
-const DISCRETE_ACTUATORS: &str = r#"["actuator:cargo", "actuator:engine", "actuator:fuel"]"#;
+/// A placeholder for the list of their declared names.
+const DISCRETE_ACTUATORS: &str = "DISCRETE_ACTUATORS";
 const COMPUTERS_AND_SURFACES: &str =
     r#"["channel:0", "channel:1", "channel:2", "controller:0", "controller:1", "actuator:surfaces"]"#;
 
@@ -117,7 +119,9 @@ pub fn draw_scenario_text(seed: u64) -> String {
     drawing.draw_command_faults();
     drawing.draw_byzantine_episodes(&Process::COMPUTERS, 0.6);
     drawing.draw_byzantine_episodes(&Process::SENSORS, 0.3);
-    drawing.text
+    let names = Vec::from_iter(Process::ACTUATORS[1..].iter().map(|actuator| actuator.get_name()));
+    drawing.draw_changes();
+    drawing.text.replace(DISCRETE_ACTUATORS, &format!("{names:?}"))
 }
 
 /// Returns the cancellations of one flight with their times, sorted. The delay is log-uniform, so that a cancellation
@@ -135,6 +139,51 @@ pub fn draw_cancellations(submissions: &[Submission], random: &mut Generator) ->
 }
 
 impl Drawing {
+    /// Adds spare hosts, to which processes can move.
+    fn draw_changes(&mut self) {
+        if self.host_count < 5 || !self.draw_bool(0.25) {
+            return;
+        }
+        self.text = self.text.replacen(&format!("\nhosts = {}\n", self.host_count), "\nhosts = 9\n", 1);
+        let mut starts = Vec::new();
+        for _ in 0..self.random.random_range(0..5) {
+            let (at_s, host) = (self.random.random_range(0.0..self.duration_s - 1.0), self.random.random_range(0..8));
+            let entry = match self.random.random_range(0..10) {
+                0..3 => format!("[[change]]\nkind = \"drain\"\nhost = {host}"),
+                3..5 => "[[change]]\nkind = \"rotate_keys\"".to_owned(),
+                5 => "[[change]]\nkind = \"add_aircraft\"".to_owned(),
+                6..8 => format!("[[fault]]\nkind = \"slow\"\ntarget = \"host:{host}\"\noverlap = true"),
+                _ => {
+                    format!("[[fault]]\nkind = \"kill\"\ntarget = \"host:{host}\"\nduration_ms = 12000\noverlap = true")
+                }
+            };
+            self.text += &format!("\n{entry}\nat_s = {at_s:.3}\n");
+            starts.extend(entry.starts_with("[[change]]").then_some((at_s, host)));
+        }
+        if self.draw_bool(0.3) {
+            let (at_s, host) = (self.random.random_range(0.0..self.duration_s - 1.0), self.random.random_range(0..8));
+            self.text += &format!("\n[[change]]\nkind = \"deploy\"\nat_s = {at_s:.3}\n");
+            starts.push((at_s, host));
+        }
+        for (start_s, host) in starts {
+            (0..self.random.random_range(0..4)).for_each(|_| self.draw_step_fault(start_s, host));
+        }
+    }
+
+    /// Adds a fault at some step of the change that begins at `start_s`. A drain moves the processes of `host`.
+    fn draw_step_fault(&mut self, start_s: f64, host: usize) {
+        let kind = self.draw_choice(&["kill", "kill", "partition", "pause"]);
+        let named_host = format!("\"host:{host}\"");
+        let at_s = (start_s + self.draw_magnitude(0.01, 3.0)).min(self.duration_s - 0.5);
+        let duration_ms = self.draw_magnitude(20.0, 5000.0);
+        self.write_table("[[fault]]\noverlap = true");
+        self.write_key("kind", format_args!("{kind:?}"));
+        self.draw_choice_key("target", &[&named_host, r#""host""#, r#""lane""#, r#""controller""#, r#""gateway""#]);
+        self.write_key("at_s", format_args!("{at_s:.3}"));
+        self.write_key("duration_ms", duration_ms);
+        self.draw_fault_parameters(kind);
+    }
+
     fn draw_bool(&mut self, probability: f64) -> bool {
         self.random.random_bool(probability)
     }
@@ -223,12 +272,25 @@ impl Drawing {
     }
 
     fn draw_tuning(&mut self) {
-        if self.draw_bool(0.4) {
-            return;
+        let hop_delay_us =
+            (!self.draw_bool(0.4)).then(|| self.random.random_range(100..=Tuning::SEVERAL_HOSTS.hop_delay_us));
+        let tables: toml::Table = self.text.parse().expect("the text is TOML");
+        let get_value =
+            |key| tables["ground_link"].get(key).map_or(0.0, |value| value.clone().try_into().expect("it is a number"));
+        let [loss, loss_burst_ms, corrupt, delay_ms, jitter_ms] =
+            ["loss", "loss_burst_ms", "corrupt", "delay_ms", "jitter_ms"].map(get_value);
+        let link = LinkQuality { loss, loss_burst_ms, corrupt, delay_ms, jitter_ms, rate_kbit_s: None };
+        // The checker demands every command of a link with low loss, which is promised only up to the configured round
+        // trip. A lossy link keeps the default, so that the other promises are also judged beyond it.
+        let round_trip_ms = (2.0 * (link.delay_ms + link.jitter_ms)).ceil() as u32;
+        let is_long = has_low_loss(&link) && round_trip_ms > Tuning::default().max_ground_round_trip_ms;
+        if hop_delay_us.is_some() || is_long {
+            self.write_table("[tuning]");
         }
-        let tuning = Tuning { hop_delay_us: self.random.random_range(100..=Tuning::SEVERAL_HOSTS.hop_delay_us) };
-        self.write_table("[tuning]");
-        self.text += &toml::to_string(&tuning).expect("Tuning is a flat table");
+        hop_delay_us.into_iter().for_each(|delay_us| self.write_key("hop_delay_us", delay_us));
+        if is_long {
+            self.write_key("max_ground_round_trip_ms", round_trip_ms);
+        }
     }
 
     fn draw_disk(&mut self) {

@@ -1,14 +1,17 @@
 //! One aircraft's flight: the cold start, the measured interval with its faults and uplinks, and the recovery.
 
 use gerrow_checker::Promise;
-use gerrow_protocol::uplink::{DEFAULT_TTL_MS, GapCause};
+use gerrow_law::{Field, FieldList};
 use gerrow_record::{CommandAction, CommandSpec, Event, FRAME_NS, Frame};
+use gerrow_uplink::{DEFAULT_TTL_MS, GapCause};
 use rand::Rng;
 
 use super::Simulation;
 use super::aircraft::{Interruption, SimulatedAircraft};
+use super::airframe::draw_airframe_faults;
 use super::conditions::draw_cancellations;
-use super::surface::draw_surface_faults;
+use super::fleet::FleetMember;
+use super::moves::FleetLink;
 use crate::faults::{CommandTrigger, FaultState, TriggerSignal};
 use crate::scenario::{FaultAction, FaultInjector, FaultKind, Observation, RestartDisk, convert_milliseconds_to_ns};
 use gerrow_harness::Request;
@@ -16,6 +19,8 @@ use gerrow_harness::Request;
 const START_TIMEOUT_NS: i64 = 20_000_000_000;
 /// The time from the end of the faults to full health.
 const RECOVERY_TIMEOUT_NS: i64 = 30_000_000_000;
+/// The interval of the probes, and the longest drawn round trip.
+const MAX_WORKING_LINK_AGE_S: f64 = 4.0;
 
 /// A violation that the simulator finds and the checker does not.
 pub(super) struct Failure {
@@ -24,9 +29,11 @@ pub(super) struct Failure {
 }
 
 pub(super) struct Flight<'a, 'w> {
-    simulation: &'a Simulation,
-    number: u32,
-    aircraft: &'a mut SimulatedAircraft<'w>,
+    pub simulation: &'a Simulation,
+    pub number: u32,
+    pub aircraft: &'a mut SimulatedAircraft<'w>,
+    pub injector: FaultInjector<'a>,
+    pub link: FleetLink,
     fault_counts: &'a mut [[u64; 2]],
 }
 
@@ -36,20 +43,38 @@ impl<'a, 'w> Flight<'a, 'w> {
         number: u32,
         aircraft: &'a mut SimulatedAircraft<'w>,
         fault_counts: &'a mut [[u64; 2]],
+        member: Option<FleetMember>,
     ) -> Self {
-        Self { simulation, number, aircraft, fault_counts }
+        let injector = FaultInjector::new(&simulation.scenario, simulation.schedule.list_occurrences(number));
+        let injector = injector.with_end(simulation.scenario.get_aircraft_end_ns(number));
+        Self { simulation, number, aircraft, injector, link: FleetLink::new(member), fault_counts }
+    }
+
+    pub fn is_added(&self) -> bool {
+        self.number >= self.simulation.scenario.aircraft_count
+    }
+
+    pub fn observe_aircraft(&self) -> Observation {
+        let SimulatedAircraft { world, environment, .. } = &*self.aircraft;
+        let time_ns = world.get_now_ns() - environment.machines.origin_ns.expect("the measured interval has started");
+        Observation { time_ns, frame: world.get_frame(), active_controller: environment.monitor.active_controller }
     }
 
     pub fn run_phases(&mut self) -> Result<(), Failure> {
         let scenario = &self.simulation.scenario;
         // The scenario's links may be too bad to fly on, and then the measured interval must still take place.
-        if self.wait_until_healthy("the start", START_TIMEOUT_NS).is_err() {
+        if !self.is_added() && self.wait_until_healthy("the start", START_TIMEOUT_NS).is_err() {
             self.aircraft.add_count("simulator.starts_on_perfect_links", 1);
             self.aircraft.set_fault_states(&FaultState::default());
             self.wait_until_healthy("the start", START_TIMEOUT_NS)?;
             self.aircraft.set_fault_states(&scenario.get_link_state());
         }
         let last_frame = self.fly_window();
+        let deadline_ns = self.aircraft.world.get_now_ns() + RECOVERY_TIMEOUT_NS;
+        let is_retiring = scenario.get_aircraft_end_ns(self.number) < scenario.get_duration_ns();
+        while !is_retiring && self.link.is_changing && self.aircraft.world.get_now_ns() < deadline_ns {
+            self.run_until(self.aircraft.world.get_now_ns() + FRAME_NS);
+        }
 
         self.aircraft.environment.monitor.reset_progress();
         let timeout_ns = RECOVERY_TIMEOUT_NS + convert_milliseconds_to_ns(scenario.uplinks.ttl_ms.into());
@@ -69,6 +94,7 @@ impl<'a, 'w> Flight<'a, 'w> {
             (!aircraft.world.get_client().is_idle()).then(|| (Promise::P2, format!("{id} has no reported outcome")))
         })?;
         if self.simulation.is_drawn {
+            self.wait_for_link()?;
             self.submit_probes()?;
         }
         Ok(())
@@ -87,15 +113,25 @@ impl<'a, 'w> Flight<'a, 'w> {
                 let detail = format!("liveness: {} s after {origin}, {defect}", timeout_ns / 1_000_000_000);
                 return Err(Failure { promise, detail });
             }
-            self.aircraft.run_until(self.aircraft.world.get_now_ns() + FRAME_NS);
+            self.run_until(self.aircraft.world.get_now_ns() + FRAME_NS);
         }
         Ok(())
     }
 
     fn wait_until_healthy(&mut self, origin: &str, timeout_ns: i64) -> Result<(), Failure> {
-        self.wait_until(origin, timeout_ns, |aircraft| {
+        self.wait_until(origin, timeout_ns, find_defect)
+    }
+
+    /// Requires that a law with the link's age learns that the link works.
+    fn wait_for_link(&mut self) -> Result<(), Failure> {
+        let fields = &self.simulation.law.get_description().sensor_fields;
+        let Some(index) = fields.iter().position(Field::is_link_age) else { return Ok(()) };
+        self.wait_until("the recovery", RECOVERY_TIMEOUT_NS, |aircraft| {
             let status = aircraft.world.get_uplink().map(|(uplink, local_ns)| uplink.get_status(local_ns));
-            aircraft.environment.monitor.find_defect(aircraft.world.get_topology(), status)
+            let record = status.and_then(|status| status.surfaces?.applied);
+            let age_s = record.map(|record| fields.decode_words(&record.selected_sample)[index]);
+            let is_working = age_s.is_some_and(|age_s| age_s <= MAX_WORKING_LINK_AGE_S);
+            (!is_working).then(|| (Promise::P5, format!("the law's link age is {age_s:?} s")))
         })
     }
 
@@ -117,19 +153,21 @@ impl<'a, 'w> Flight<'a, 'w> {
     fn submit_probes(&mut self) -> Result<(), Failure> {
         // The gateway's view of the aircraft lags, and a command for an actuator's earlier boot can't execute.
         let settled_ns = self.aircraft.world.get_now_ns() + 100 * FRAME_NS;
-        while !matches!(self.aircraft.run_until(settled_ns), Interruption::Deadline) {}
-        let altitude_m = self.simulation.law.get_description().initial_setpoints.altitude_m;
-        let actions = CommandAction::NON_REPEATABLE.map(|action| (action, None));
+        while !matches!(self.run_until(settled_ns), Interruption::Deadline) {}
+        let initial = self.simulation.law.get_description().initial_settings;
+        let first_setting = CommandAction::iter_settings().zip([initial.get_value(0)]);
+        let actions = CommandAction::iter_discrete().map(|action| (action, action.get_definition().draw_row(|| 0.0)));
         // Long enough to outlive the expiry of any earlier command that is still `unknown`.
         let ttl_ms = self.simulation.scenario.uplinks.ttl_ms + DEFAULT_TTL_MS;
         self.close_gaps()?;
-        for (action, value) in actions.into_iter().chain([(CommandAction::SetAltitude, Some(altitude_m))]) {
+        for (action, value) in actions.chain(first_setting) {
             let id = format!("probe-{}-{action}", self.number).try_into().expect("the ID has under 64 bytes");
             let spec = CommandSpec { id, action, value };
             self.aircraft.environment.monitor.open_probe_ids.insert(spec.id.clone());
-            self.aircraft
-                .world
-                .submit_command(Request { spec, ttl_ms, is_new_id: false }, &mut self.aircraft.environment);
+            self.aircraft.world.submit_command(
+                Request { spec, table: None, ttl_ms, is_new_id: false },
+                &mut self.aircraft.environment,
+            );
         }
         self.wait_until("its submission", convert_milliseconds_to_ns(ttl_ms.into()), |aircraft| {
             aircraft
@@ -146,57 +184,64 @@ impl<'a, 'w> Flight<'a, 'w> {
         let Simulation { scenario, schedule, .. } = self.simulation;
         let schedule = &schedule.aircraft[self.number as usize];
         let first_frame = self.aircraft.world.get_frame() + 1;
-        self.aircraft.record_event(Event::Window { first_frame, frame_count: scenario.get_frame_count() });
+        let frame_count = scenario.count_aircraft_frames(self.number);
+        let mut last_frame = (!self.is_added()).then(|| self.record_window(frame_count));
         let start_ns = self.aircraft.world.get_boundary_ns(first_frame);
         self.aircraft.environment.window_start_ns = Some(start_ns);
-        let mut injector = FaultInjector::new(scenario, schedule.occurrences.clone());
+        self.aircraft.environment.machines.origin_ns = Some(start_ns);
+        self.link.rendezvous_ns = self.link.member.as_ref().map(|_| start_ns);
         let mut submissions = schedule.submissions.iter().peekable();
         let cancellable = if self.simulation.is_drawn { &schedule.submissions[..] } else { &[] };
         let mut cancellations =
             draw_cancellations(cancellable, &mut self.aircraft.environment.random).into_iter().peekable();
-        let (interval_s, duration_ns) =
-            (scenario.devices.surface_restart_interval_s, scenario.get_frame_count() as i64 * FRAME_NS);
-        let mut surface_faults =
-            draw_surface_faults(interval_s, duration_ns - FRAME_NS, &mut self.aircraft.environment.random)
-                .into_iter()
-                .peekable();
+        let (interval_s, duration_ns) = (scenario.devices.surface_restart_interval_s, frame_count as i64 * FRAME_NS);
+        let mut airframe_faults = draw_airframe_faults(
+            interval_s,
+            duration_ns - FRAME_NS,
+            self.aircraft.world.get_quorums(),
+            &mut self.aircraft.environment.random,
+        )
+        .into_iter()
+        .peekable();
         // While a stop is pending, the injector waits until this time, and so do the triggers that have fired.
         let (mut deferral_ns, mut fired_occurrences) = (None, Vec::new());
 
-        while let Some(injector_ns) = deferral_ns.or(injector.get_deadline_ns()) {
+        while let Some(injector_ns) = deferral_ns.or(self.injector.get_deadline_ns()) {
             let requests_ns = [
                 submissions.peek().map(|next| next.time_ns),
                 cancellations.peek().map(|next| next.0),
-                surface_faults.peek().map(|next| next.0),
+                airframe_faults.peek().map(|next| next.0),
+                last_frame.is_none().then(|| self.observe_aircraft().time_ns + FRAME_NS),
             ];
-            let interruption =
-                self.aircraft.run_until(start_ns + requests_ns.into_iter().flatten().fold(injector_ns, i64::min));
+            let interruption = self.run_until(start_ns + requests_ns.into_iter().flatten().fold(injector_ns, i64::min));
+            let observation @ Observation { time_ns, .. } = self.observe_aircraft();
+            if last_frame.is_none() && find_defect(self.aircraft).is_none() {
+                last_frame = Some(self.record_window(((duration_ns - time_ns) / FRAME_NS).max(0) as u64));
+            }
             let SimulatedAircraft { world, environment, .. } = &mut *self.aircraft;
-            let (time_ns, active_controller) = (world.get_now_ns() - start_ns, environment.monitor.active_controller);
-            let observation = Observation { time_ns, frame: world.get_frame(), active_controller };
             while let Some(submission) = submissions.next_if(|submission| submission.time_ns <= time_ns) {
                 let (spec, ttl_ms) = (submission.spec.clone(), scenario.uplinks.ttl_ms);
                 let is_new_id = world.get_client().is_generated_id(&spec.id);
-                world.submit_command(Request { spec, ttl_ms, is_new_id }, environment);
+                world.submit_command(Request { spec, table: submission.table.clone(), ttl_ms, is_new_id }, environment);
             }
             while let Some((_, id)) = cancellations.next_if(|&(due_ns, _)| due_ns <= time_ns) {
                 self.aircraft.world.cancel_command(id, &mut self.aircraft.environment);
                 self.aircraft.add_count("simulator.cancellations", 1);
             }
-            while let Some(fault) = surface_faults.next_if(|&(due_ns, ..)| due_ns <= time_ns) {
-                self.aircraft.perform_surface_fault(fault);
+            while let Some(fault) = airframe_faults.next_if(|&(due_ns, ..)| due_ns <= time_ns) {
+                self.aircraft.perform_airframe_fault(fault);
             }
             let stops = match interruption {
                 Interruption::Trigger(CommandTrigger { occurrence, signal, .. }) => {
                     fired_occurrences.push(occurrence);
                     // Otherwise the controller has stopped at its trigger point.
                     if signal == TriggerSignal::Continue {
-                        injector.list_triggered_stops(occurrence)
+                        self.injector.list_triggered_stops(occurrence)
                     } else {
                         Vec::new()
                     }
                 }
-                _ => injector.list_due_stops(observation),
+                _ => self.injector.list_due_stops(observation),
             };
             // Half of the pauses and kills wait up to one frame, to take effect between two actions.
             let is_deferred = deferral_ns.is_none() && !stops.is_empty() && self.aircraft.environment.random.random();
@@ -204,16 +249,25 @@ impl<'a, 'w> Flight<'a, 'w> {
             self.aircraft.pending_stops = stops.into_iter().filter(|_| is_deferred).collect();
             if !is_deferred {
                 for occurrence in fired_occurrences.drain(..) {
-                    self.perform_fault_actions(injector.handle_trigger(occurrence, observation));
+                    let actions = self.injector.handle_trigger(occurrence, observation);
+                    self.perform_fault_actions(actions);
                 }
-                self.perform_fault_actions(injector.poll(observation));
+                let actions = self.injector.poll(observation);
+                self.perform_fault_actions(actions);
             }
         }
         self.aircraft.environment.window_start_ns = None;
-        first_frame + scenario.get_frame_count() - 1
+        last_frame.unwrap_or_else(|| self.record_window(0).min(Frame(0)))
     }
 
-    fn perform_fault_actions(&mut self, actions: Vec<FaultAction>) {
+    /// Starts the aircraft's measured interval with the next frame, and returns its last one.
+    fn record_window(&mut self, frame_count: u64) -> Frame {
+        let first_frame = self.aircraft.world.get_frame() + 1;
+        self.aircraft.record_event(Event::Window { first_frame, frame_count });
+        first_frame + frame_count - 1
+    }
+
+    pub fn perform_fault_actions(&mut self, actions: Vec<FaultAction>) {
         for action in actions {
             match action {
                 FaultAction::SetState(process, state) => self.aircraft.set_fault_state(process, *state),
@@ -238,4 +292,9 @@ impl<'a, 'w> Flight<'a, 'w> {
             }
         }
     }
+}
+
+fn find_defect(aircraft: &mut SimulatedAircraft) -> Option<(Promise, String)> {
+    let status = aircraft.world.get_uplink().map(|(uplink, local_ns)| uplink.get_status(local_ns));
+    aircraft.environment.monitor.find_defect(aircraft.world.get_topology(), status)
 }

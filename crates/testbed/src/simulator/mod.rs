@@ -1,35 +1,47 @@
-//! The production state machines under virtual time, network and disk. `docs/simulator.md` describes the model.
+//! The production state machines under virtual time, network and disk. `docs/internals/verification.md` describes the model.
 //!
-//! A simulation is a pure function of its scenario and seed. Aircraft share nothing, so each is flown and checked by
-//! itself, on any core.
+//! A simulation is a pure function of its scenario and seed. Each aircraft is flown and checked by itself, on any
+//! core. Those that affect each other through their hosts do so at a `rendezvous`.
 
 mod aircraft;
+mod airframe;
 mod campaign;
 mod conditions;
+mod cores;
 mod environment;
+mod fleet;
 mod flight;
+mod ground;
 mod machines;
 mod monitor;
-mod surface;
+mod moves;
+mod relays;
+mod rendezvous;
+mod widest_aircraft;
 
-use std::fs;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, thread};
 
 use anyhow::{Context, ensure};
-use gerrow_airframe::SimulatedAirframe;
+use gerrow_airframe::{PhysicsSetup, StandaloneFlight};
 use gerrow_checker::{AircraftChecker, Promise, Report, Violation};
+use gerrow_configuration::Configuration;
 use gerrow_fleet::Fleet;
 use gerrow_law::Law;
+use gerrow_protocol::keys::{KeyRing, derive_versioned_rings};
 use gerrow_record::{
-    DEFAULT_MAX_RECORD_BYTES, FlightKind, Frame, Manifest, Process, RecordWriter, TimedEvent, get_record_directory,
+    DEFAULT_MAX_RECORD_BYTES, FlightKind, Manifest, Process, RecordWriter, TimedEvent, get_record_directory,
 };
 use rayon::prelude::*;
 
 use self::aircraft::SimulatedAircraft;
 pub use self::campaign::{Campaign, CampaignResult, SeedSet};
+use self::fleet::{FleetMember, SharedFleet};
 use self::flight::{Failure, Flight};
+use self::rendezvous::Rendezvous;
+pub use self::widest_aircraft::WidestAircraft;
 use crate::scenario::{Fault, FaultKind, Occurrence, Overrides, RestartDisk, Scenario, Schedule, Target};
 
 type Generator = rand_xoshiro::Xoshiro256PlusPlus;
@@ -85,13 +97,12 @@ impl Simulation {
         let overrides = Overrides { seed: Some(seed), ..overrides.clone() };
         let scenario = Scenario::parse_text(&conditions::draw_scenario_text(seed), &overrides)
             .with_context(|| format!("the scenario of seed {seed}"))?;
-        Ok(Self { is_drawn: true, ..Self::new(scenario, law)? })
+        Ok(Self { is_drawn: true, ..Self::new(scenario, WidestAircraft::draw_law(seed, law))? })
     }
 
-    /// Returns the airframe of `aircraft` before its first actuation.
-    pub fn create_airframe(&self, aircraft: u32) -> anyhow::Result<SimulatedAirframe> {
-        let origin = Frame::from_time_ns(EPOCH_UNIX_NS);
-        Ok(SimulatedAirframe::new(self.law.get_description(), self.scenario.seed, aircraft, origin)?)
+    /// Returns the physics of `aircraft` before its first actuation.
+    pub fn create_airframe(&self, aircraft: u32) -> anyhow::Result<StandaloneFlight> {
+        Ok(StandaloneFlight::new(PhysicsSetup::from_law(&*self.law), self.scenario.seed, aircraft)?)
     }
 
     fn iter_occurrences(&self, aircraft: u32) -> impl Iterator<Item = (&Fault, &Occurrence)> {
@@ -124,21 +135,67 @@ impl Simulation {
         self.fleet.gateways[0].host_indexes.len() > 1
     }
 
+    fn derive_secret(&self, aircraft: u32) -> Vec<u8> {
+        [self.scenario.seed, aircraft.into()].map(u64::to_le_bytes).concat()
+    }
+
+    /// Returns the keys of each process under `configuration`, or else at version 0.
+    fn derive_rings(&self, aircraft: u32, configuration: Option<&Configuration>) -> Vec<KeyRing> {
+        let slot_versions =
+            std::array::from_fn(|index| configuration.map_or(0, |current| current.slots[index].slot_version));
+        let key_epochs = configuration.map_or((0, None), Configuration::get_key_epochs);
+        let version = configuration.map_or(0, |current| current.version);
+        derive_versioned_rings(
+            &self.derive_secret(aircraft),
+            aircraft,
+            self.fleet.topology,
+            version,
+            &slot_versions,
+            key_epochs,
+        )
+    }
+
+    fn are_aircraft_coupled(&self) -> bool {
+        let Scenario { machines, changes, .. } = &self.scenario;
+        let may_move = self.fleet.has_automatic_moves && self.fleet.onboard_host_count > self.fleet.count_units();
+        may_move || !changes.is_empty() || machines.get_core_count().is_some()
+    }
+
     /// Flies and checks every aircraft.
     pub fn check_fleet(&self) -> Report {
-        let aircraft = (0..self.scenario.aircraft_count).into_par_iter();
-        self.merge_reports(aircraft.map(|aircraft| self.check_aircraft(aircraft, |_| {})).collect()).0
+        self.merge_reports(self.fly_fleet(|aircraft, member| self.fly_aircraft(aircraft, member, |_| {}))).0
+    }
+
+    /// Returns the result of `fly_aircraft` for each aircraft.
+    fn fly_fleet<T: Send>(&self, fly_aircraft: impl Fn(u32, Option<FleetMember>) -> T + Sync) -> Vec<T> {
+        let (numbers, fly_aircraft) = (0..self.scenario.count_all_aircraft(), &fly_aircraft);
+        if !self.are_aircraft_coupled() {
+            return numbers.into_par_iter().map(|aircraft| fly_aircraft(aircraft, None)).collect();
+        }
+        thread::scope(|scope| {
+            let mut rendezvous = Rendezvous::new();
+            let threads = Vec::from_iter(numbers.map(|aircraft| {
+                let member = rendezvous.add_member(aircraft);
+                scope.spawn(move || fly_aircraft(aircraft, Some(member)))
+            }));
+            let mut fleet = SharedFleet::new(self);
+            rendezvous.serve_members(|updates| fleet.handle_updates(updates));
+            threads
+                .into_iter()
+                .map(|thread| thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
+                .collect()
+        })
     }
 
     /// As [`Self::check_fleet`], and writes the record and `scenario.toml` into `directory`.
     pub fn record_fleet(&self, directory: &Path) -> anyhow::Result<Report> {
         remove_simulated_record(directory)?;
         self.manifest.write_file(directory)?;
-        let record_aircraft = |aircraft| -> anyhow::Result<_> {
+        let record_aircraft = |aircraft, member| -> anyhow::Result<_> {
             let mut writer =
-                RecordWriter::open_directory(directory, self.scenario.aircraft_count, DEFAULT_MAX_RECORD_BYTES)?;
+                RecordWriter::open_directory(directory, self.scenario.count_all_aircraft(), DEFAULT_MAX_RECORD_BYTES)?;
             let (mut block_start_ns, mut last_ns) = (0, 0);
-            let flown = self.check_aircraft(aircraft, |event| {
+            let flown = self.fly_aircraft(aircraft, member, |event| {
                 if event.time_ns >= block_start_ns + BLOCK_INTERVAL_NS {
                     writer.write_block(aircraft, event.time_ns);
                     block_start_ns = event.time_ns;
@@ -149,8 +206,8 @@ impl Simulation {
             ensure!(writer.finish_record(last_ns) == 0, "cannot write the record into {}", directory.display());
             Ok(flown)
         };
-        let aircraft = (0..self.scenario.aircraft_count).into_par_iter();
-        let (report, manifest) = self.merge_reports(aircraft.map(record_aircraft).collect::<Result<_, _>>()?);
+        let (report, manifest) =
+            self.merge_reports(self.fly_fleet(record_aircraft).into_iter().collect::<Result<_, _>>()?);
         manifest.write_file(directory)?;
         if let Some(text) = &self.scenario.text {
             let path = get_record_directory(directory).join(SCENARIO_FILE_NAME);
@@ -159,8 +216,17 @@ impl Simulation {
         Ok(report)
     }
 
-    /// Flies and checks one aircraft, and shows each event to `observe_event` in time order.
-    pub fn check_aircraft(&self, aircraft: u32, mut observe_event: impl FnMut(&TimedEvent)) -> FlownAircraft {
+    /// Flies and checks one aircraft as if it were alone, and shows each event to `observe_event` in time order.
+    pub fn check_aircraft(&self, aircraft: u32, observe_event: impl FnMut(&TimedEvent)) -> FlownAircraft {
+        self.fly_aircraft(aircraft, None, observe_event)
+    }
+
+    fn fly_aircraft(
+        &self,
+        aircraft: u32,
+        member: Option<FleetMember>,
+        mut observe_event: impl FnMut(&TimedEvent),
+    ) -> FlownAircraft {
         let mut checker = AircraftChecker::new(aircraft, Arc::clone(&self.law), &self.placed_manifest);
         let mut sink = |event| {
             observe_event(&event);
@@ -170,7 +236,7 @@ impl Simulation {
         let mut fault_counts = vec![[0; 2]; self.scenario.faults.len()];
         // After a panic only the clock and the checker are used, and a node can reach neither.
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
-            let result = Flight::new(self, aircraft, &mut simulated, &mut fault_counts).run_phases();
+            let result = Flight::new(self, aircraft, &mut simulated, &mut fault_counts, member).run_phases();
             simulated.finish_record();
             result
         }));

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use gerrow_checker::Promise;
-use gerrow_protocol::uplink::{AircraftStatus, Health};
 use gerrow_record::{CommandId, Digest, Event, Note, Process, ProcessSet, Role, Topology};
+use gerrow_uplink::{AircraftStatus, Health};
 
 #[derive(Default)]
 pub(super) struct Monitor {

@@ -23,7 +23,7 @@ fn p2_gap_beside_spared_controllers_is_waived_only_if_the_record_can_have_been_d
         });
         let mut sink = |_: TimedEvent| {};
         let mut aircraft = SimulatedAircraft::new(&simulation, 0, &mut sink);
-        assert!(Flight::new(&simulation, 0, &mut aircraft, &mut [[0; 2]]).run_phases().is_ok());
+        assert!(Flight::new(&simulation, 0, &mut aircraft, &mut [[0; 2]], None).run_phases().is_ok());
         assert!(!aircraft.may_lose_record(sequences[0]), "the controllers have the first record: {text}");
         assert!(!aircraft.may_lose_record(Sequence(0)), "both controllers can be read: {text}");
         assert_eq!(aircraft.may_lose_record(Sequence(1)), expected, "{text}");

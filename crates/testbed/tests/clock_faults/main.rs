@@ -41,6 +41,11 @@ fn p4_hosts_that_drift_apart_in_a_partition_apply_no_early_sample() {
 }
 
 #[test]
+fn p4_computers_that_a_partition_kept_apart_agree_within_the_recovery_time() {
+    check_scenario("split-computers", 18);
+}
+
+#[test]
 fn p4_step_that_hides_a_lane_s_pause_is_not_blamed_on_the_sensors() {
     check_scenario("hidden-pause", 4);
 }

@@ -1,7 +1,7 @@
 //! P2 and P3: which command is eligible.
 
-use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
 use gerrow_record::Sequence;
+use gerrow_record::reference::{RELEASE_CARGO, SET_ALTITUDE};
 
 use super::*;
 use crate::message::{Ancestry, Command, Issuer, LogEntry, MAX_IN_FLIGHT_COMMANDS, Origin, Outcome};
@@ -9,7 +9,7 @@ use crate::message::{Ancestry, Command, Issuer, LogEntry, MAX_IN_FLIGHT_COMMANDS
 /// Returns an entry for the successor of the command `sequence - 1`.
 fn create_successor(sequence: u64, outcome: Option<Outcome>) -> LogEntry {
     create_entry(
-        Command { predecessor: Some(Sequence(sequence - 1)), ..create_command(sequence, ReleaseCargo) },
+        Command { predecessor: Some(Sequence(sequence - 1)), ..create_command(sequence, RELEASE_CARGO) },
         outcome,
     )
 }
@@ -31,22 +31,38 @@ fn command_is_eligible_only_after_its_predecessor_s_execution() {
 }
 
 #[test]
+fn p3_predecessor_is_skipped_only_two_frames_after_its_deadline_and_once_it_is_released() {
+    let executed = Some(create_execution(FRAME - 9));
+    for (first_outcome, expiry, is_last_version, expected) in [
+        (executed, FRAME - 2, true, Some(3)),
+        (executed, FRAME - 1, true, None),
+        (executed, FRAME - 2, false, None),
+        (None, FRAME - 2, true, Some(1)),
+    ] {
+        let first = create_entry(create_command(1, RELEASE_CARGO), first_outcome);
+        let second = Command { expiry, is_last_version, ..create_successor(2, None).command.body };
+        let entries = [first, create_entry(second, None), create_successor(3, None)];
+        assert_eq!(find_eligible(PEER, entries), expected, "{first_outcome:?}, {expiry}, {is_last_version}");
+    }
+}
+
+#[test]
 fn command_is_not_eligible_after_a_later_one_s_execution() {
     let entries =
-        [create_entry(create_command(1, ReleaseCargo), None), create_successor(3, Some(create_execution(FRAME)))];
+        [create_entry(create_command(1, RELEASE_CARGO), None), create_successor(3, Some(create_execution(FRAME)))];
     assert_eq!(find_eligible(PEER, entries.clone()), None);
     assert_eq!(find_eligible(PEER, entries.into_iter().rev()), None);
 }
 
 #[test]
 fn command_that_is_expired_forged_or_out_of_range_is_not_eligible() {
-    let create = |expiry| create_entry(Command { expiry, ..create_command(1, SetAltitude) }, None);
+    let create = |expiry| create_entry(Command { expiry, ..create_command(1, SET_ALTITUDE) }, None);
     assert_eq!(find_eligible(PEER, [create(FRAME)]), Some(1));
     let mut entry = create(FRAME - 1);
     assert_eq!(find_eligible(PEER, [entry.clone()]), None);
     entry.command.body.expiry = FRAME;
     assert_eq!(find_eligible(PEER, [entry.clone()]), None);
-    entry.command.body.spec.value = Some(f32::MAX);
+    entry.command.body.spec.value = f32::MAX.into();
     assert_eq!(find_eligible(Process::GATEWAY, [entry]), None);
 }
 
@@ -55,7 +71,7 @@ fn queue_evicts_its_oldest_entry_past_the_limit() {
     let max_count = 8 * MAX_IN_FLIGHT_COMMANDS as u64;
     for (entry_count, expected) in [(max_count, Some(1)), (max_count + 1, None)] {
         let successors = (2..=entry_count).map(|sequence| create_successor(sequence, None));
-        let entries = [create_entry(create_command(1, ReleaseCargo), None)].into_iter().chain(successors);
+        let entries = [create_entry(create_command(1, RELEASE_CARGO), None)].into_iter().chain(successors);
         assert_eq!(find_eligible(Process::GATEWAY, entries), expected);
     }
 }
@@ -68,7 +84,7 @@ fn record_carries_a_setpoint_only_if_it_is_newer_than_the_parent_s_and_names_its
         computed.record.setpoint_history.sequences[2] = Sequence(5);
         let parent = Parent { digest: computed.digest, epoch, needs_reset: false };
         channel.parents.states.insert_computed(computed);
-        let entry = create_entry(create_command(sequence, SetAltitude), None);
+        let entry = create_entry(create_command(sequence, SET_ALTITUDE), None);
         process.deliver_message(&mut channel, PEER, Message::Entry(entry));
         assert_eq!(channel.find_setpoint(parent).is_some(), expected, "sequence {sequence}, epoch {epoch}");
     }
@@ -76,7 +92,8 @@ fn record_carries_a_setpoint_only_if_it_is_newer_than_the_parent_s_and_names_its
 
 #[test]
 fn p3_only_a_setpoint_follows_the_parent_s_last_setpoint_without_its_receipt() {
-    for (action, last_sequence, expected) in [(SetAltitude, 5, true), (SetAltitude, 4, false), (ReleaseCargo, 5, false)]
+    for (action, last_sequence, expected) in
+        [(SET_ALTITUDE, 5, true), (SET_ALTITUDE, 4, false), (RELEASE_CARGO, 5, false)]
     {
         let (mut channel, mut process) = start_channel();
         let entry = create_entry(Command { predecessor: Some(Sequence(5)), ..create_command(6, action) }, None);
@@ -89,7 +106,7 @@ fn p3_only_a_setpoint_follows_the_parent_s_last_setpoint_without_its_receipt() {
 #[test]
 fn entry_is_not_taken_from_a_sensor_which_has_no_rate_limit() {
     let (mut channel, mut process) = start_channel();
-    let entry = create_entry(create_command(1, ReleaseCargo), None);
+    let entry = create_entry(create_command(1, RELEASE_CARGO), None);
     process.deliver_message(&mut channel, Process::SENSORS[0], Message::Entry(entry));
     assert_eq!(channel.commands.find_eligible(FRAME), None);
 }
@@ -120,7 +137,7 @@ fn command_is_agreed_only_if_both_peers_have_relayed_it() {
 #[test]
 fn withdrawn_command_is_not_bound_and_only_a_setpoint_follows_it_without_a_release() {
     for (first, second, is_skipped) in
-        [(SetAltitude, SetAltitude, true), (ReleaseCargo, SetAltitude, false), (SetAltitude, ReleaseCargo, false)]
+        [(SET_ALTITUDE, SET_ALTITUDE, true), (RELEASE_CARGO, SET_ALTITUDE, false), (SET_ALTITUDE, RELEASE_CARGO, false)]
     {
         let (mut channel, mut process) = start_channel();
         let successor = Command { predecessor: Some(Sequence(1)), ..create_command(2, second) };
@@ -146,7 +163,7 @@ fn withdrawn_command_is_not_bound_and_only_a_setpoint_follows_it_without_a_relea
 fn setpoint_fails_without_a_binding_when_the_law_overruns_with_it_twice_in_a_row() {
     for (durations_ms, binding_count, has_failed) in [([30, 30, 30], 0, true), ([30, 15, 30], 1, false)] {
         let (mut channel, mut process) = start_channel();
-        let entry = create_entry(create_command(1, SetAltitude), None);
+        let entry = create_entry(create_command(1, SET_ALTITUDE), None);
         process.deliver_message(&mut channel, PEER, Message::Entry(entry.clone()));
         for (index, duration_ms) in (0..).zip(durations_ms) {
             process.set_frame(FRAME + 2 * index);
@@ -169,7 +186,7 @@ fn law_that_continues_from_its_parent_gets_no_rollback() {
         channel.failed_epoch = Some(EPOCH);
         let origin = Origin { received_at_ms: 0, issued_at_ms: None, ttl_ms: 1000, issuer, position: None };
         let ancestry = Ancestry::ParentAndOrigin(PARENT, Box::new(origin));
-        let entry = create_entry(Command { ancestry, ..create_command(6, SetAltitude) }, None);
+        let entry = create_entry(Command { ancestry, ..create_command(6, SET_ALTITUDE) }, None);
         process.deliver_message(&mut channel, PEER, Message::Entry(entry));
         assert_eq!(channel.find_setpoint(parent).is_some(), expected);
     }

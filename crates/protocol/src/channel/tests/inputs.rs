@@ -64,7 +64,7 @@ fn timely_sensor_of_the_last_frame_is_expected_even_if_the_parent_omits_it() {
     samples.start_frame(FRAME + 1);
     samples.mark_timely(2);
     samples.start_frame(FRAME + 2);
-    assert_eq!(samples.get_expected_mask(Some(&Default::default())), 0b100);
+    assert_eq!(samples.get_expected_mask(Some(0)), 0b100);
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn late_sensor_is_expected_in_one_of_16_frames_and_a_silent_one_never() {
     let expected_masks = (1..=32).map(|offset| {
         samples.add_direct_sample(1, create_sample(1, FRAME + offset, 0.0), true);
         samples.start_frame(FRAME + offset + 1);
-        samples.get_expected_mask(Some(&Default::default()))
+        samples.get_expected_mask(Some(0))
     });
     assert_eq!(expected_masks.filter(|&mask| mask != 0).collect::<Vec<_>>(), [0b010; 2]);
 }
@@ -94,8 +94,14 @@ fn peer_s_parent_is_taken_only_if_it_is_recent_recomputable_and_within_the_rate_
         parents.states.insert_computed(base.clone());
         let context = &mut process.create_context();
         assert!((0..spent_count).all(|_| context.admit_costly_operation(PEER)));
-        parents.handle_peer_parent(1, FRAME, &record, context);
-        assert_eq!(parents.states.find_digest(&record), expected.then(|| record.compute_digest()), "{record:?}");
+        let (digest, [values, ..]) = (record.compute_digest(), base.samples.clone().unwrap());
+        parents.handle_peer_parent(1, FRAME, record.create_derivation(digest), context);
+        parents.handle_sample(
+            (0, 1),
+            &Sample::new(get_keys(Process::SENSORS[0]), record.frame, values.unwrap()),
+            context,
+        );
+        assert_eq!(parents.states.get_computed(digest).is_some(), expected, "{record:?}");
         assert_eq!(process.take_events().len(), usize::from(expected));
     }
 }

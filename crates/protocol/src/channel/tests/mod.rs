@@ -18,9 +18,10 @@ fn start_channel() -> (Channel, TestProcess) {
 /// Runs the law on one sample.
 fn compute_record(parent: Option<&Computed>, frame: Frame) -> Computed {
     let law = create_reference_law();
-    let values = law.get_description().sensor_fields.iter().map(|field| field.min.midpoint(field.max)).collect();
-    let inputs = FrameInputs { samples: [Some(values), None, None], ..FrameInputs::default() };
-    let genesis = states::Base { epoch: EPOCH, summary: None, continued: None };
-    let base = parent.map_or(genesis, states::Base::continue_from);
+    let values = law.get_description().sensor_fields.iter().map(|field| field.min.midpoint(field.max) as f32).collect();
+    let inputs = FrameInputs { samples: [Some(values), None, None], ..<_>::default() };
+    let tables = &Default::default();
+    let genesis = states::Base { epoch: EPOCH, summary: None, continued: None, tables };
+    let base = parent.map_or(genesis, |parent| states::Base::continue_from(parent, tables));
     base.compute_record(&*law, frame, inputs, Vec::new()).unwrap()
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::SignatureBytes;
 use crate::message::{ChainEntry, LogEntry, Outcome, Receipt, SignedCommand};
-use crate::migration::{SignedCommandV1, SignedCommandV2};
+use crate::migration::{ChainEntryV4, SignedCommandV1, SignedCommandV2};
 use crate::node::Action;
 
 /// The file is compacted once it has this many entries more than twice the live ones.
@@ -27,8 +27,10 @@ enum Stored {
     #[expect(dead_code, reason = "the sequence number is only part of the layout")]
     CommandV2(SignedCommandV2, Option<Receipt>, Sequence),
     CoverageV2(Option<Sequence>),
-    ChainV3(ChainEntry),
+    #[serde(skip_serializing)]
+    ChainV3(ChainEntryV4),
     FrontierV4(Frontier),
+    ChainV5(ChainEntry),
 }
 
 /// What the log knows about the records in its earlier segments. It follows the entries with which a rotation begins a file.
@@ -54,7 +56,8 @@ impl Stored {
                 (command, receipt.map(|(outcome, signature)| Receipt { outcome, signer, signature }))
             }
             Self::CommandV2(command, receipt, _) => (command.into(), receipt),
-            Self::ChainV3(entry) => return Some(entry),
+            Self::ChainV3(entry) => return Some(entry.into()),
+            Self::ChainV5(entry) => return Some(entry),
             Self::ConfirmationV1 | Self::CoverageV2(_) | Self::FrontierV4(_) => return None,
         };
         Some(ChainEntry::Signed(LogEntry { command, receipt }))
@@ -67,7 +70,7 @@ pub fn decode_stored_entry(bytes: &[u8]) -> Option<ChainEntry> {
 }
 
 fn encode_entry(entry: &ChainEntry) -> Vec<u8> {
-    encode_stored(&Stored::ChainV3(entry.clone()))
+    encode_stored(&Stored::ChainV5(entry.clone()))
 }
 
 fn encode_stored(stored: &Stored) -> Vec<u8> {

@@ -32,13 +32,15 @@ enum ReadPurpose {
 pub struct Queries {
     last_id: u64,
     reads: BTreeMap<u64, (ReadPurpose, RecordRequest)>,
-    /// The ID of the outstanding sync, and the rejections that it makes durable.
+    /// The ID of the outstanding sync, and the verdicts that it makes durable.
     pub confirmation: Option<(u64, BTreeSet<Mark>)>,
-    /// The rejections that wait for the next sync.
+    /// The verdicts that wait for the next sync.
     pub unconfirmed_marks: BTreeSet<Mark>,
     /// Where the scrub continues. A lost record stays here during its refill, which ends at any ancestor in memory.
     pub unscrubbed_marks: BTreeSet<Mark>,
     next_scrub_ns: Option<i64>,
+    /// Whether the log has lacked nothing at some time of this boot. Since then the memory has tracked every missing parent.
+    has_been_complete: bool,
 }
 
 impl Queries {
@@ -114,7 +116,7 @@ impl CommandLog {
         read.into_iter().for_each(|read| self.queries.start_read(ReadPurpose::Fetch, read, context.outbox));
     }
 
-    /// Tells the gateway that the log holds the rejections with `marks`, once they are durable.
+    /// Tells the gateway that the log holds the verdicts with `marks`, once they are durable.
     pub fn confirm_records(&mut self, marks: impl IntoIterator<Item = Mark>, outbox: &mut Outbox) {
         let Queries { last_id, confirmation, unconfirmed_marks, .. } = &mut self.queries;
         unconfirmed_marks.extend(marks);
@@ -137,6 +139,7 @@ impl CommandLog {
 
     /// Reads the next page of the records that a start has not loaded.
     pub(super) fn poll_scrub(&mut self, context: &mut Context) {
+        self.queries.has_been_complete |= !self.lacks_parents();
         let (queries, missing_marks) = (&mut self.queries, &self.missing_parents.marks);
         let mut marks = queries.unscrubbed_marks.iter().rev().filter(|mark| !missing_marks.contains(mark)).peekable();
         if marks.peek().is_some()
@@ -166,7 +169,7 @@ impl CommandLog {
                 for mark in records.map(|record| record.compute_mark()).filter(|mark| !self.entries.contains_key(mark))
                 {
                     self.missing_parents.marks.remove(&mark);
-                    self.queries.unscrubbed_marks.insert(mark);
+                    self.queries.unscrubbed_marks.extend((!self.queries.has_been_complete).then_some(mark));
                 }
                 let marks = request.marks.iter().copied().filter(|mark| self.missing_parents.marks.contains(mark));
                 if let Some(request) = create_request(marks, true) {

@@ -1,6 +1,6 @@
 //! P2: what a controller's log keeps, and what it knows that it lacks.
 
-use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
+use gerrow_record::reference::{RELEASE_CARGO, SET_ALTITUDE};
 use gerrow_record::{CommandAction, Event, Frame};
 
 use super::file::COMPACTION_SLACK_ENTRIES;
@@ -44,7 +44,7 @@ fn list_sequences<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> Vec<u64> {
 
 #[test]
 fn log_knows_its_heads_and_its_missing_parents_in_any_order_and_after_a_restart() {
-    let chain = create_chain(ReleaseCargo, 1..=5);
+    let chain = create_chain(RELEASE_CARGO, 1..=5);
     for indexes in [[0, 1, 3, 4], [4, 3, 1, 0], [3, 0, 4, 1]] {
         let mut file = Vec::new();
         append_entries(&mut CommandLog::default(), &mut file, indexes.map(|index| &chain[index]));
@@ -58,7 +58,7 @@ fn log_knows_its_heads_and_its_missing_parents_in_any_order_and_after_a_restart(
 #[test]
 fn memory_and_the_newest_file_hold_only_each_chain_s_newest_records_and_what_cannot_be_decoded() {
     let (mut log, mut file) = (CommandLog::load_entries(&[vec![0xff]]), vec![vec![0xff]]);
-    let (releases, setpoints) = (create_chain(ReleaseCargo, 1..2000), create_chain(SetAltitude, 2000..42_000));
+    let (releases, setpoints) = (create_chain(RELEASE_CARGO, 1..2000), create_chain(SET_ALTITUDE, 2000..42_000));
     append_entries(&mut log, &mut file, releases[..100].iter().chain(&releases[101..]).chain(&setpoints));
     // A late copy of evicted records, in the order of a refill.
     append_entries(&mut log, &mut file, setpoints[..2].iter().rev());
@@ -76,7 +76,7 @@ fn memory_and_the_newest_file_hold_only_each_chain_s_newest_records_and_what_can
 
 #[test]
 fn closure_holds_for_its_own_boot_and_an_execution_for_all() {
-    let old = create_command(1, ReleaseCargo);
+    let old = create_command(1, RELEASE_CARGO);
     let new = Command { incarnation: Default::default(), expiry: Frame(old.expiry.0 + 1), ..old.clone() };
     let mut log = CommandLog::default();
     for (command, outcome, expected) in [
@@ -93,7 +93,7 @@ fn closure_holds_for_its_own_boot_and_an_execution_for_all() {
 
 #[test]
 fn log_is_incomplete_until_it_has_the_outcomes_of_commands_from_before_the_chains() {
-    let command = Command { ancestry: crate::message::Ancestry::Version2, ..create_command(5, ReleaseCargo) };
+    let command = Command { ancestry: crate::message::Ancestry::Version2, ..create_command(5, RELEASE_CARGO) };
     let (record, mut file) = (command.to_record(), Vec::new());
     append_entries(
         &mut CommandLog::default(),
@@ -112,9 +112,9 @@ fn log_is_incomplete_until_it_has_the_outcomes_of_commands_from_before_the_chain
 
 #[test]
 fn receipt_stays_in_memory_although_all_other_settled_records_are_newer() {
-    let chain = create_chain(ReleaseCargo, [1].into_iter().chain(3..2 * MAX_CACHED_RECORDS as u64));
+    let chain = create_chain(RELEASE_CARGO, [1].into_iter().chain(3..2 * MAX_CACHED_RECORDS as u64));
     let ancestry = crate::message::Ancestry::Parent(chain[0].to_record().compute_mark());
-    let command = Command { ancestry, ..create_command(2, ReleaseCargo) };
+    let command = Command { ancestry, ..create_command(2, RELEASE_CARGO) };
     let receipt = ChainEntry::Signed(create_entry(command.clone(), Some(create_execution(FRAME))));
     let (earlier, later) = chain.split_at(MAX_CACHED_RECORDS + 100);
     let mut log = CommandLog::default();
@@ -122,12 +122,26 @@ fn receipt_stays_in_memory_although_all_other_settled_records_are_newer() {
     assert!(log.find_verdict(&sign_command(command)).is_some());
 }
 
+#[test]
+fn late_copy_of_an_evicted_record_costs_a_complete_log_one_read() {
+    let chain = create_chain(RELEASE_CARGO, 1..2000);
+    let (mut log, mut process) = (CommandLog::default(), TestProcess::new(Process::CONTROLLERS[0]));
+    append_entries(&mut log, &mut Vec::new(), &chain);
+    log.poll_refill(&mut process.create_context());
+    append_entries(&mut log, &mut Vec::new(), [&chain[1000]]);
+    process.set_frame(FRAME + 10);
+    log.poll_refill(&mut process.create_context());
+    let [Action::ReadLog { id, .. }] = process.outbox.actions[..] else { panic!("{:?}", process.outbox.actions) };
+    log.handle_reply(crate::node::LogReply { id, entries: vec![chain[999].clone()] }, &mut process.create_context());
+    assert!(!log.lacks_parents());
+}
+
 /// Returns a chain of 20,000 settled setpoints, of which every `receipt_interval`th has its actuator's receipt.
 fn create_history(receipt_interval: u64) -> Vec<ChainEntry> {
-    let mut entries = create_chain(SetAltitude, [1]);
+    let mut entries = create_chain(SET_ALTITUDE, [1]);
     for sequence in 2..=20_000 {
         let ancestry = crate::message::Ancestry::Parent(entries.last().unwrap().to_record().compute_mark());
-        let command = Command { ancestry, ..create_command(sequence, SetAltitude) };
+        let command = Command { ancestry, ..create_command(sequence, SET_ALTITUDE) };
         entries.push(match sequence % receipt_interval {
             0 => ChainEntry::Signed(create_entry(command, Some(create_execution(FRAME)))),
             _ => ChainEntry::seal_record(get_keys(Process::GATEWAY), command.to_record(), Some(Outcome::Failed)),
@@ -196,7 +210,7 @@ fn repair_restores_the_outcomes_that_a_segment_has_lost() {
 
 #[test]
 fn settled_commands_from_before_the_chains_are_evicted_and_read_from_the_disk() {
-    let entries = Vec::from_iter((1..=2000).flat_map(|sequence| create_chain(ReleaseCargo, [sequence])));
+    let entries = Vec::from_iter((1..=2000).flat_map(|sequence| create_chain(RELEASE_CARGO, [sequence])));
     let (mut file, mut process) = (Vec::new(), TestProcess::new(Process::CONTROLLERS[0]));
     append_entries(&mut CommandLog::default(), &mut file, &entries);
     let mut log = CommandLog::load_entries(&file);

@@ -21,14 +21,19 @@ fn create_report() -> SurfaceReport {
         number: 1,
         known_epochs: KnownEpochs { first: EPOCH, earlier: Default::default() },
         summary: None,
-        grants: [Some(LaneGrant { boot: BOOT.0, fencing_token: 7, answered_number: 0 }), None, None],
+        grants: [
+            Some(LaneGrant { boot: BOOT.0, fencing_token: 7, version: 0, received_number: 0, answered_number: 0 }),
+            None,
+            None,
+        ],
         executions: Default::default(),
         durable_sequence: Default::default(),
+        high_water_mark: None,
         durable_mark: None,
         is_mark_unproven: false,
         clock_frame: Frame(0),
         recent_outputs: 0,
-        missed_count: 0,
+        missed_frames: Some(crate::message::MissedFrames { first_frame: Frame(0), count: 0 }),
     }
 }
 

@@ -1,8 +1,8 @@
 //! P2: the evidence that a lane needs for each receipt of a setpoint.
 
 use gerrow_law::surface::Execution;
-use gerrow_record::CommandAction::SetAltitude;
 use gerrow_record::Sequence;
+use gerrow_record::reference::SET_ALTITUDE;
 
 use super::*;
 use crate::message::{Command, Outcome};
@@ -14,8 +14,12 @@ const EXPIRY: Frame = Frame(FRAME.0 + 20);
 fn find_outcome(epoch: Epoch, mut report: SurfaceReport, is_answer: bool) -> Option<Outcome> {
     let (mut lane, mut process) = start_lane();
     let command =
-        sign_command(Command { incarnation: Incarnation::from_epoch(epoch), ..create_command(7, SetAltitude) });
-    process.deliver_message(&mut lane, Process::GATEWAY, Message::Inquiry { command, close: true });
+        sign_command(Command { incarnation: Incarnation::from_epoch(epoch), ..create_command(7, SET_ALTITUDE) });
+    process.deliver_message(
+        &mut lane,
+        Process::GATEWAY,
+        Message::Inquiry { command, invalidation: Some(Default::default()) },
+    );
     report.grants[0].as_mut().unwrap().answered_number = take_requests(&mut process)[0].number - u64::from(!is_answer);
     deliver_report(&mut lane, &mut process, &report);
     process.take_receipts(Process::GATEWAY).pop().map(|(_, outcome)| outcome)
@@ -31,7 +35,8 @@ fn create_executed_report(sequences: impl IntoIterator<Item = u64>, durable_sequ
 fn setpoint_is_executed_only_if_the_surface_lists_it_as_durable() {
     assert_eq!(find_outcome(EPOCH, create_executed_report([5, 7], 7), true), Some(create_execution(FRAME)));
     assert_eq!(find_outcome(Epoch(0), create_executed_report([7, 8], 8), true), Some(create_execution(FRAME)));
-    assert_eq!(find_outcome(EPOCH, create_executed_report([5, 7], 5), true), None);
+    let applied = Outcome::Applied { bound_frame: FRAME, executed_frame: FRAME };
+    assert_eq!(find_outcome(EPOCH, create_executed_report([5, 7], 5), true), Some(applied));
 }
 
 #[test]
@@ -61,5 +66,7 @@ fn setpoint_that_the_surface_may_have_forgotten_is_indeterminate() {
         assert_eq!(find_outcome(Epoch(epoch), report.clone(), true), Some(expected), "epoch {epoch}");
     }
     assert_eq!(find_outcome(EPOCH, create_executed_report(8..71, 70), true), Some(Outcome::Closed));
-    assert_eq!(find_outcome(EPOCH, create_executed_report(8..72, 71), true), Some(Outcome::Indeterminate));
+    assert_eq!(find_outcome(EPOCH, create_executed_report(8..72, 71), true), Some(Outcome::Evicted));
+    assert_eq!(find_outcome(EPOCH, create_executed_report(8..72, 6), true), None);
+    assert_eq!(find_outcome(Epoch(9), create_executed_report(8..72, 71), true), Some(Outcome::Indeterminate));
 }

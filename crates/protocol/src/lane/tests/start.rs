@@ -5,10 +5,12 @@ use gerrow_record::Sequence;
 
 use super::*;
 use crate::keys::{Purpose, hash_bytes};
+use crate::message::FrameInputs;
 
 #[test]
 fn lane_starts_only_after_its_own_fence_two_skipped_frames_and_the_surface_s_last_frame() {
-    let other_boot = [Some(LaneGrant { boot: [1; 8], fencing_token: 6, answered_number: 0 }); 3];
+    let other_boot =
+        [Some(LaneGrant { boot: [1; 8], fencing_token: 6, version: 0, received_number: 0, answered_number: 0 }); 3];
     for (report, expected) in [
         (create_moved_report(FRAME - 1), Some(2)),
         (create_moved_report(FRAME + 9), Some(9)),
@@ -31,7 +33,8 @@ fn lane_starts_only_after_its_own_fence_two_skipped_frames_and_the_surface_s_las
 #[test]
 fn report_that_a_newer_one_has_overtaken_changes_no_token() {
     let (mut lane, mut process) = start_lane();
-    let grants = [Some(LaneGrant { boot: BOOT.0, fencing_token: 9, answered_number: 0 }); 3];
+    let grants =
+        [Some(LaneGrant { boot: BOOT.0, fencing_token: 9, version: 0, received_number: 0, answered_number: 0 }); 3];
     for report in [SurfaceReport { number: 3, grants, ..create_report() }, create_moved_report(FRAME - 1)] {
         deliver_report(&mut lane, &mut process, &report);
     }
@@ -41,9 +44,10 @@ fn report_that_a_newer_one_has_overtaken_changes_no_token() {
 #[test]
 fn lock_of_version_1_or_2_seeds_the_surface_only_with_this_lane_s_seal_and_is_then_deleted() {
     let mut record = create_record(FRAME, Digest::GENESIS);
-    record.setpoints.altitude_m = 3500.0;
+    record.setpoints.set_value(0, &3500.0.into());
     let result = (record.state_digest, record.setpoints, [7_u64, 0, 0], &record.output);
-    let bytes = postcard::to_stdvec(&(record.frame, record.parent, &record.inputs, result)).unwrap();
+    let inputs = FrameInputs::<gerrow_law::Samples>::default();
+    let bytes = postcard::to_stdvec(&(record.frame, record.parent, inputs, result)).unwrap();
     let seal = get_keys(Process::SURFACES).compute_tag(Process::SURFACES, Purpose::Seal, hash_bytes(&bytes));
     for entry in
         [[&[1], &bytes[..], &seal.0].concat(), include_bytes!("../../../fixtures/lane-lock-v2.postcard").to_vec()]
@@ -56,11 +60,17 @@ fn lock_of_version_1_or_2_seeds_the_surface_only_with_this_lane_s_seal_and_is_th
         let seed = take_requests(&mut process)[0].seed.unwrap();
         assert_eq!(
             (seed.frame, seed.setpoints, seed.history.sequences),
-            (FRAME, record.setpoints, [7, 0, 0].map(Sequence))
+            (FRAME, record.setpoints, [7, 0, 0, 0, 0, 0, 0, 0].map(Sequence))
         );
         assert_eq!(seed.history.mark, Some(Mark { sequence: Sequence(7), digest: Digest::GENESIS }));
         for answered_number in [0, 1] {
-            let grants = [Some(LaneGrant { boot: BOOT.0, fencing_token: 7, answered_number }); 3];
+            let grants = [Some(LaneGrant {
+                boot: BOOT.0,
+                fencing_token: 7,
+                version: 0,
+                received_number: answered_number,
+                answered_number,
+            }); 3];
             deliver_report(
                 &mut lane,
                 &mut process,
@@ -88,7 +98,7 @@ fn safe_state_is_shown_on_the_surface_s_word_or_after_5_observed_misses_and_not_
             lane.poll(&mut process.create_context());
         }
         let described = lane.describe_surface(process.create_context().get_frame());
-        assert_eq!((described.safe_state, described.missed_count), expected, "ages {ages:?}");
+        assert_eq!((described.safe_state, described.missed_frames.unwrap().count), expected, "ages {ages:?}");
     }
 }
 

@@ -31,8 +31,12 @@ fn p5_safe_state_whose_report_waited_through_a_pause_is_not_recorded() {
 fn p5_safe_state_of_a_surface_that_restarts_on_an_older_summary_follows_its_last_reported_output() {
     let (mut lane, mut process, _) = start_flying_lane();
     process.set_frame(FRAME + 4);
-    let restarted =
-        SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 4, ..create_moved_report(FRAME - 40) };
+    let restarted = SurfaceReport {
+        epoch: Epoch(EPOCH.0 + 1),
+        clock_frame: FRAME + 4,
+        missed_frames: None,
+        ..create_moved_report(FRAME - 40)
+    };
     deliver_report(&mut lane, &mut process, &restarted);
     let mut entry_frames = process.take_events().into_iter().filter_map(|event| match event {
         Event::SafeState { frame, entered: true } => Some(frame),
@@ -42,13 +46,24 @@ fn p5_safe_state_of_a_surface_that_restarts_on_an_older_summary_follows_its_last
 }
 
 #[test]
-fn reported_outputs_are_not_missed_after_the_surface_restarts_on_an_older_summary() {
+fn only_the_surface_s_own_count_is_reported_after_it_restarts_on_an_older_summary() {
     let (mut lane, mut process, _) = start_flying_lane();
     process.set_frame(FRAME + 4);
-    let restarted =
-        SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 4, ..create_moved_report(FRAME - 40) };
+    let restarted = SurfaceReport {
+        epoch: Epoch(EPOCH.0 + 1),
+        clock_frame: FRAME + 4,
+        missed_frames: None,
+        ..create_moved_report(FRAME - 40)
+    };
     deliver_report(&mut lane, &mut process, &restarted);
-    assert_eq!(lane.describe_surface(FRAME + 4).missed_count, 3);
+    assert_eq!(lane.describe_surface(FRAME + 4).missed_frames, None);
+    let missed_frames = Some(crate::message::MissedFrames { first_frame: FRAME + 2, count: 2 });
+    deliver_report(
+        &mut lane,
+        &mut process,
+        &SurfaceReport { number: restarted.number + 1, missed_frames, ..restarted },
+    );
+    assert_eq!(lane.describe_surface(FRAME + 4).missed_frames, missed_frames);
 }
 
 #[test]
@@ -64,10 +79,10 @@ fn frames_with_a_record_count_as_missed_only_on_the_surface_s_word() {
         lane.poll(&mut process.create_context());
     }
     let silent = lane.describe_surface(FRAME + 100);
-    assert_eq!((silent.safe_state, silent.missed_count), (true, 0));
+    assert_eq!((silent.safe_state, silent.missed_frames.unwrap().count), (true, 0));
     let safe = SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 90, ..report };
     deliver_report(&mut lane, &mut process, &safe);
-    assert_eq!(lane.describe_surface(FRAME + 100).missed_count, 89);
+    assert_eq!(lane.describe_surface(FRAME + 100).missed_frames.unwrap().count, 89);
 }
 
 #[test]

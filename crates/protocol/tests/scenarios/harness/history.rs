@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_law::Values;
-use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::{CommandId, CommandState, Digest, Event, Frame, Note, Process};
+use gerrow_uplink::CommandRecord;
 
 #[derive(Default)]
 pub struct History {

@@ -1,9 +1,9 @@
 //! Rewrites the messages of the healthy state machine.
 
-use gerrow_law::{Field, Law, Values};
+use gerrow_law::{Field, FieldList, Law, Values};
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::{
-    Binding, ChainEntry, Delivery, Exchange, FrameRecord, LogEntry, Message, Outcome, Proof, Sample, Vote,
+    Binding, ChainEntry, Delivery, Exchange, FrameRecord, LogEntry, Message, Outcome, Proof, Sample, TableMessage, Vote,
 };
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{FRAME_NS, Process, Role};
@@ -131,31 +131,28 @@ impl Adversary {
     /// Returns a sensor's faulty reading, which is the same for every receiver.
     fn distort_values(&self, Episode { mode, variant, .. }: Episode, values: &Values) -> Values {
         let fields = &self.law.get_description().sensor_fields;
-        let selected_index = variant as usize % values.len().max(1);
+        let selected_index = variant as usize % fields.len().max(1);
         let selector = variant >> 8;
-        let distort_value = |(index, (&value, field)): (usize, (&f32, &Field))| match mode {
+        let distort_value = |(index, (value, field)): (usize, (f64, &Field))| match mode {
             // The reflection about the middle of the range is valid, and as wrong as the range allows.
             ByzantineMode::WrongOutput => field.min + field.max - value,
-            ByzantineMode::Bias => add_offset(value, field, 0.0005 * (1 << (selector % 8)) as f32),
-            ByzantineMode::CorruptState if index == selected_index => {
-                f32::from_bits(value.to_bits() ^ (1 << (selector % 32)))
-            }
+            ByzantineMode::Bias => add_offset(value, field, 0.0005 * (1 << (selector % 8)) as f64),
+            ByzantineMode::CorruptState if index == selected_index => flip_bit(value, field, selector as usize),
             ByzantineMode::Nan if index == selected_index => {
-                [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX][self.get_frame().0 as usize % 4]
+                [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, f32::MAX.into()][self.get_frame().0 as usize % 4]
             }
             _ => value,
         };
         match (mode, &self.observations.first_values) {
             (ByzantineMode::Stuck, Some(first_values)) => first_values.clone(),
-            _ => values.iter().zip(fields).enumerate().map(distort_value).collect(),
+            _ => fields
+                .encode_numbers(fields.decode_words(values).into_iter().zip(fields).enumerate().map(distort_value)),
         }
     }
 
     /// Keeps the output within its range, so that only the vote can reject it.
     fn distort_output(&self, record: &mut FrameRecord) {
-        for (value, field) in record.output.iter_mut().zip(&self.law.get_description().output_fields) {
-            *value = add_offset(*value, field, 0.25);
-        }
+        record.output = add_offsets(&record.output, &self.law.get_description().output_fields, 0.25);
     }
 
     /// The vote has the right parent and inputs, so it is evidence for exclusion.
@@ -172,6 +169,10 @@ impl Adversary {
             Message::StateChunk(chunk) if !chunk.bytes.is_empty() => {
                 let index = self.generator.random_range(0..chunk.bytes.len());
                 chunk.bytes[index] ^= 1;
+            }
+            Message::Table(TableMessage::Chunk(chunk)) => chunk.words.iter_mut().for_each(|word| word[0] ^= 1),
+            Message::Table(TableMessage::Status { missing_mask, .. }) => {
+                *missing_mask = if *missing_mask == 0 { u32::MAX } else { 0 }
             }
             Message::Delivery(delivery) => delivery.record.parent.0[0] ^= 1,
             Message::CommandDelivery(delivery) => delivery.frame = delivery.frame + 1,
@@ -237,9 +238,9 @@ impl Adversary {
     /// only one channel's tag valid.
     fn equivocate_sample(&self, sample: &Sample, receiver_index: usize) -> Sample {
         let strategy = sample.frame.0 % 3;
-        let share = if strategy == 2 { 0.0 } else { 0.0001 * receiver_index as f32 };
+        let share = if strategy == 2 { 0.0 } else { 0.0001 * receiver_index as f64 };
         let fields = &self.law.get_description().sensor_fields;
-        let values = sample.values.iter().zip(fields).map(|(&value, field)| add_offset(value, field, share)).collect();
+        let values = add_offsets(&sample.values, fields, share);
         let mut result = Sample::new(self.transmitter.get_keys(), sample.frame, values);
         let valid_index = if strategy == 2 { (sample.frame.0 / 3 % 3) as usize } else { receiver_index };
         for (index, tag) in result.tags.iter_mut().enumerate() {
@@ -272,7 +273,7 @@ impl Adversary {
     /// Votes for what each peer would compute from the samples that it has reported, and for a record that leaves
     /// out one sensor. The vote of a single healthy channel then completes a certificate.
     fn send_colluding_votes(&mut self, vote: &Vote, receiver: Process, outbox: &mut Outbox) {
-        let own_samples = &vote.record.inputs.samples;
+        let own_samples = &self.law.find_samples(&vote.record).unwrap_or_default();
         let peer_exchanges = self.observations.exchanges.iter().flatten();
         let mut candidates: Vec<_> = peer_exchanges
             .filter(|exchange| exchange.frame == vote.record.frame)
@@ -291,7 +292,20 @@ impl Adversary {
 }
 
 /// Moves `value` by `share` of the field's range, in a direction that stays within it.
-fn add_offset(value: f32, field: &Field, share: f32) -> f32 {
-    let offset = share * (field.max - field.min);
+fn add_offset(value: f64, field: &Field, share: f64) -> f64 {
+    let offset = if field.is_float() { share * field.get_span() } else { (share * field.get_span()).ceil() };
     if value + offset <= field.max { value + offset } else { value - offset }
+}
+
+fn add_offsets(words: &Values, fields: &[Field], share: f64) -> Values {
+    let numbers = fields.decode_words(words).into_iter().zip(fields);
+    fields.encode_numbers(numbers.map(|(value, field)| add_offset(value, field, share)))
+}
+
+/// `selector` chooses among the bits of the field's words.
+fn flip_bit(value: f64, field: &Field, selector: usize) -> f64 {
+    let fields = std::slice::from_ref(field);
+    let (mut words, word_index) = (fields.encode_numbers([value]), selector / 32 % fields.count_words());
+    words[word_index] = f32::from_bits(words[word_index].to_bits() ^ 1 << (selector % 32));
+    fields.decode_words(&words)[0]
 }

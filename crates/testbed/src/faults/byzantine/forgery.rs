@@ -1,12 +1,12 @@
 //! Invents messages: each is plausible but for the part that the process has no right or no key to make.
 
-use gerrow_law::{Law, MAX_FIELD_COUNT, SensorFlags, Values};
+use gerrow_law::{FieldList, Law, MAX_FIELD_COUNT, SensorFlags, Values};
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::{SignatureBytes, Tag};
 use gerrow_protocol::message::{
     Ancestry, Binding, CertifiedRecord, ChainEntry, Command, CommandDelivery, Delivery, Exchange, FrameInputs,
-    FrameRecord, LaneState, Lock, LogEntry, Message, Outcome, Receipt, RecordRequest, Release, RoleReport,
-    STATE_CHUNK_BYTES, Sample, SignedCommand, StateChunk, Status,
+    FrameRecord, LaneState, Lock, LogEntry, Message, Outcome, Receipt, RecordRequest, RoleReport, STATE_CHUNK_BYTES,
+    Sample, SettledBelow, SignedCommand, StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Epoch, Frame, Process, Role, Sequence};
@@ -45,6 +45,7 @@ impl Adversary {
             0 => (&Process::CHANNELS, Message::Sample(self.forge_sample(frame))),
             1 => {
                 let parent = self.draw_boolean().then(|| self.forge_record(frame - 1));
+                let parent = parent.map(|record| record.create_derivation(record.compute_digest()));
                 let samples = [(); 3].map(|()| Some(self.forge_sample(frame)));
                 (
                     &Process::CHANNELS,
@@ -81,12 +82,15 @@ impl Adversary {
                 )
             }
             7 => {
-                let release = Release::new(self.transmitter.get_keys(), Sequence(u64::MAX));
-                (&Process::CHANNELS, Message::Uplink { command: self.forge_command(), release })
+                let settled_below = SettledBelow::new(self.transmitter.get_keys(), Sequence(u64::MAX));
+                (&Process::CHANNELS, Message::Uplink { command: self.forge_command(), settled_below })
             }
             8 => (&COMPUTERS_AND_GATEWAY, Message::Entry(self.forge_entry(frame))),
             9 => (&Process::CHANNELS, Message::StateChunk(self.forge_chunk())),
-            10 => (&Process::ACTUATORS, Message::Inquiry { command: self.forge_command(), close: true }),
+            10 => (
+                &Process::ACTUATORS,
+                Message::Inquiry { command: self.forge_command(), invalidation: Some(Default::default()) },
+            ),
             11 => {
                 let marks = Box::new([self.forge_command().body.compute_mark()].into_iter().collect());
                 (&[Process::GATEWAY], Message::RecordRequest(RecordRequest { marks, with_ancestors: true }))
@@ -158,8 +162,10 @@ impl Adversary {
             let field_count = self.generator.random_range(0..=MAX_FIELD_COUNT);
             return (0..field_count).map(|_| self.draw_element(&EXTREME_FLOATS)).collect();
         }
-        let fields = self.law.get_description().sensor_fields.iter();
-        fields.map(|field| field.min + (field.max - field.min) * self.generator.random::<f32>()).collect()
+        let fields = &self.law.get_description().sensor_fields;
+        let draw_number =
+            |field: &gerrow_law::Field| field.min + field.get_span() * f64::from(self.generator.random::<f32>());
+        fields.encode_numbers(fields.iter().map(draw_number))
     }
 
     fn forge_sample(&mut self, frame: Frame) -> Sample {
@@ -174,16 +180,19 @@ impl Adversary {
             Some(record) if record.frame == frame => record.clone(),
             Some(record) => FrameRecord { frame, parent: record.compute_digest(), ..record.clone() },
             None => FrameRecord {
+                retained: <_>::default(),
+                telemetry: <_>::default(),
                 frame,
                 parent: Digest::GENESIS,
                 inputs: FrameInputs::default(),
                 state_digest: Digest::GENESIS,
-                setpoints: description.initial_setpoints,
+                setpoints: description.initial_settings,
                 epoch: Epoch(0),
                 is_ordinary: false,
                 setpoint_history: Default::default(),
                 output: description.safe_output.clone(),
                 sensor_flags: SensorFlags::default(),
+                selected_sample: Default::default(),
             },
         }
     }
@@ -193,13 +202,16 @@ impl Adversary {
         match self.generator.random_range(0..6) {
             0 => (record.epoch.0, record.inputs.reset) = (record.epoch.0 + u64::from(self.draw_boolean()), true),
             1 => (record.parent, record.inputs.reset) = (Digest::GENESIS, self.draw_boolean()),
-            2 => record.inputs.samples[self.generator.random_range(0..3)] = Some(self.forge_values()),
+            2 => {
+                (record.inputs.samples.sensor_mask, record.selected_sample) =
+                    (self.generator.random(), self.forge_values())
+            }
             3 => {
                 let command = self.forge_command();
                 command.body.spec.apply_to(&mut record.setpoints);
                 record.inputs.command = Some(Box::new(command));
             }
-            4 => record.setpoint_history.sequences = [Sequence(u64::MAX); 3],
+            4 => record.setpoint_history.sequences = [Sequence(u64::MAX); _],
             _ => record.output = self.forge_values(),
         }
         record
@@ -220,15 +232,20 @@ impl Adversary {
                 command
             }
             (_, observed) => {
-                let action = self.draw_element(&CommandAction::ALL);
-                let value = action.get_value_range().map(|range| self.draw_element(&[*range.end(), f32::NAN]));
+                let action = self.draw_element(&Vec::from_iter(CommandAction::iter_all()));
+                let mut value = action.get_definition().draw_row(|| 1.0);
+                if !value.is_empty() {
+                    value = self.draw_element(&[value, f32::NAN.into()]);
+                }
                 let next_sequence = observed.as_ref().map_or(1, |command| command.body.sequence.0.saturating_add(1));
                 let body = Command {
                     spec: CommandSpec { id: self.forge_id(), action, value },
                     sequence: Sequence(self.draw_element(&[next_sequence, u64::MAX])),
                     expiry: self.get_frame() + self.draw_element(&[500, u64::MAX]),
                     predecessor: None,
+                    version: 1,
                     is_last_version: true,
+                    released_frame_count: 0,
                     ancestry: observed
                         .as_ref()
                         .map_or(Ancestry::Version2, |command| Ancestry::Parent(command.body.compute_mark())),

@@ -15,6 +15,7 @@ mod transmitter;
 use std::sync::Arc;
 
 use gerrow_protocol::config::NodeConfig;
+use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::message::Message;
 use gerrow_protocol::node::{Action, Outbox, TrafficClass};
 use gerrow_protocol::wire::decode_unauthenticated;
@@ -85,12 +86,16 @@ pub struct Adversary {
 }
 
 impl Adversary {
+    pub fn replace_keys(&mut self, keys: &KeyRing) {
+        self.transmitter.codec.keys = keys.clone();
+    }
+
     pub fn new(config: &NodeConfig, law: Arc<FaultyLaw>, generator: Generator) -> Self {
         Self {
             process: config.keys.get_process(),
             generator,
+            transmitter: Transmitter::new(config, Arc::clone(&law)),
             law,
-            transmitter: Transmitter::new(config),
             observations: Observations::default(),
             configured_mode: None,
             episode: None,

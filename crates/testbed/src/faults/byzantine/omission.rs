@@ -14,7 +14,7 @@ impl Adversary {
             Message::Sample(_) if envelope.receiver == Process::CHANNELS[index] => return Treatment::Withheld,
             Message::Exchange(exchange) => exchange.samples[index] = None,
             Message::Vote(vote) => {
-                let mut samples = vote.record.inputs.samples.clone();
+                let Some(mut samples) = self.law.find_samples(&vote.record) else { return Treatment::Withheld };
                 samples[index] = None;
                 let Some(record) = self.law.recompute_record(&vote.record, samples) else { return Treatment::Withheld };
                 *vote = self.transmitter.create_vote(record, vote.repair_round);
@@ -28,7 +28,9 @@ impl Adversary {
                 };
                 *head_sequences = Default::default();
             }
-            Message::Entry(_) | Message::Records(_) | Message::CommandDelivery(_) => return Treatment::Withheld,
+            Message::Table(_) | Message::Entry(_) | Message::Records(_) | Message::CommandDelivery(_) => {
+                return Treatment::Withheld;
+            }
             Message::ClockReply { .. } if Process::CONTROLLERS.contains(&self.process) => return Treatment::Withheld,
             _ => return Treatment::Unchanged,
         }

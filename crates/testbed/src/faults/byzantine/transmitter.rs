@@ -1,6 +1,7 @@
 //! Authenticates lies, and records them for the checker.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use gerrow_harness::describe_message;
 use gerrow_protocol::config::NodeConfig;
@@ -8,23 +9,24 @@ use gerrow_protocol::keys::{KeyRing, hash_value};
 use gerrow_protocol::message::{FrameRecord, Message, Proof, Vote};
 use gerrow_protocol::node::{Outbox, TrafficClass};
 use gerrow_protocol::wire::Codec;
-use gerrow_record::{Digest, Role};
+use gerrow_record::{Digest, Event, Role};
 
-use super::Envelope;
 use super::observations::push_bounded;
+use super::{Envelope, FaultyLaw};
 
 /// Covers the distinct statements of several frames. An older one is recorded again, which is harmless.
 const RECORDED_DIGEST_COUNT: usize = 64;
 
 pub struct Transmitter {
     pub codec: Codec,
+    law: Arc<FaultyLaw>,
     recorded_digests: VecDeque<Digest>,
 }
 
 impl Transmitter {
-    pub fn new(config: &NodeConfig) -> Self {
+    pub fn new(config: &NodeConfig, law: Arc<FaultyLaw>) -> Self {
         let codec = Codec { keys: config.keys.clone(), fingerprint: config.fingerprint };
-        Self { codec, recorded_digests: VecDeque::new() }
+        Self { codec, law, recorded_digests: VecDeque::new() }
     }
 
     pub fn get_keys(&self) -> &KeyRing {
@@ -53,7 +55,10 @@ impl Transmitter {
     /// A lie can become part of an applied record or a binding, which the checker then traces to its author.
     pub fn send_envelope(&mut self, envelope: &Envelope, outbox: &mut Outbox) {
         let Envelope { receiver, sent_ns, message } = envelope;
-        if let Some(event) = self.mark_recorded(message).then(|| describe_message(message)).flatten() {
+        if let Some(mut event) = self.mark_recorded(message).then(|| describe_message(message)).flatten() {
+            if let (Event::Vote { inputs, .. }, Message::Vote(vote)) = (&mut event, message) {
+                inputs.samples = self.law.find_samples(&vote.record).unwrap_or_default();
+            }
             outbox.record_event(event);
         }
         // Channels ignore a sensor's exchange, but a lying channel can replay it with the sensor's valid tags.

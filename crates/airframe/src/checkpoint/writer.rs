@@ -1,0 +1,118 @@
+//! Writes checkpoints on other threads, so that the sensors' quantities never wait for a disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::{self, JoinHandle};
+
+use gerrow_device_store::{Snapshot, Version};
+use gerrow_runtime::files::create_directory_durably;
+
+use super::file::{CheckpointFile, Slot};
+
+/// The syncs of different aircraft overlap, so one slow call doesn't delay every command of the host.
+const WRITER_THREAD_COUNT: usize = 8;
+const MAX_QUEUED_WRITE_COUNT: usize = 1024;
+
+/// What a writer knows about one file. After a failed sync, reading the file would show pages that the disk lacks.
+#[derive(Default)]
+pub(super) struct SyncState {
+    /// The slot that doesn't hold the last synced checkpoint.
+    free_slot: Option<Slot>,
+    /// The inode whose directory entry has been synced.
+    linked_inode: Option<u64>,
+}
+
+impl SyncState {
+    /// `sync_file` makes a file or a directory durable.
+    pub fn write_synced(
+        &mut self,
+        CheckpointWrite { file, snapshot, .. }: &CheckpointWrite,
+        mut sync_file: impl FnMut(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let slot = *self.free_slot.get_or_insert_with(|| file.find_older_synced_slot());
+        let handle = file.write_slot(slot, snapshot)?;
+        sync_file(&handle)?;
+        let inode = Some(handle.metadata()?.ino());
+        if let Some(directory) = file.path.parent().filter(|_| self.linked_inode != inode) {
+            create_directory_durably(directory)?;
+            sync_file(&File::open(directory)?)?;
+        }
+        self.free_slot = Some(if slot == Slot::FirstSynced { Slot::SecondSynced } else { Slot::FirstSynced });
+        self.linked_inode = inode;
+        Ok(())
+    }
+}
+
+pub(crate) struct CheckpointWrite {
+    pub aircraft: u32,
+    pub file: CheckpointFile,
+    pub snapshot: Arc<Snapshot>,
+    pub is_synced: bool,
+}
+
+/// Yields the writes in their order. Those of one aircraft that wait together become one, so a slow disk builds no backlog.
+pub(super) fn iter_newest_writes(writes: &Receiver<CheckpointWrite>) -> impl Iterator<Item = CheckpointWrite> {
+    let mut waiting = VecDeque::<CheckpointWrite>::new();
+    std::iter::from_fn(move || {
+        let first = if waiting.is_empty() { Some(writes.recv().ok()?) } else { None };
+        for write in first.into_iter().chain(writes.try_iter()) {
+            match waiting.iter_mut().find(|earlier| earlier.aircraft == write.aircraft) {
+                Some(earlier) => {
+                    *earlier = CheckpointWrite { is_synced: earlier.is_synced || write.is_synced, ..write }
+                }
+                None => waiting.push_back(write),
+            }
+        }
+        waiting.pop_front()
+    })
+}
+
+pub(crate) struct CheckpointWriter {
+    threads: Vec<(SyncSender<CheckpointWrite>, JoinHandle<()>)>,
+    pub results: Receiver<(CheckpointWrite, io::Result<()>)>,
+}
+
+impl CheckpointWriter {
+    /// `wake_reader` is called after each synced write and each failed one.
+    pub fn start_threads(aircraft_count: usize, wake_reader: impl Fn() + Clone + Send + 'static) -> io::Result<Self> {
+        let (result_sender, results) = mpsc::channel();
+        let start_thread = |_| {
+            let (sender, writes) = mpsc::sync_channel::<CheckpointWrite>(MAX_QUEUED_WRITE_COUNT);
+            let (result_sender, wake_reader) = (result_sender.clone(), wake_reader.clone());
+            let mut states = BTreeMap::<u32, SyncState>::new();
+            let perform_write = move |write: CheckpointWrite| {
+                let result = match write.is_synced {
+                    true => states.entry(write.aircraft).or_default().write_synced(&write, File::sync_data),
+                    false => write.file.write_slot(Slot::Unsynced, &write.snapshot).map(drop),
+                };
+                let is_urgent = write.is_synced || result.is_err();
+                if result_sender.send((write, result)).is_ok() && is_urgent {
+                    wake_reader();
+                }
+            };
+            let builder = thread::Builder::new().name("checkpoint".into());
+            Ok((sender, builder.spawn(move || iter_newest_writes(&writes).for_each(perform_write))?))
+        };
+        let threads = (0..aircraft_count.clamp(1, WRITER_THREAD_COUNT)).map(start_thread);
+        Ok(Self { threads: threads.collect::<io::Result<_>>()?, results })
+    }
+
+    /// A full queue drops the write, and the airframe's next periodic checkpoint replaces it.
+    pub fn queue_write(&self, write: CheckpointWrite) {
+        let _ = self.threads[write.aircraft as usize % self.threads.len()].0.try_send(write);
+    }
+
+    /// Returns, by aircraft, the version of the last write that has been synced since [`Self::results`] was read.
+    pub fn finish_writes(self) -> BTreeMap<u32, Version> {
+        for (sender, thread) in self.threads {
+            drop(sender);
+            let _ = thread.join();
+        }
+        let synced = self.results.try_iter().filter(|(write, result)| write.is_synced && result.is_ok());
+        synced.map(|(write, _)| (write.aircraft, write.snapshot.version)).collect()
+    }
+}

@@ -1,0 +1,86 @@
+//! The balancer's choice of targets in fleets with one spare host.
+
+use gerrow_protocol::lateness::LatenessSample;
+use gerrow_record::{Process, ProcessSet};
+
+use super::world::World;
+use crate::placement::select_processes;
+use crate::{Balancer, FleetView};
+
+const HOST_COUNT: usize = 7;
+const TICK_COUNT: u64 = 30 * 50;
+
+/// A gateway's view of a [`World`], with the lanes' samples.
+struct SampledView<'a> {
+    world_view: &'a dyn FleetView,
+    samples: Vec<[Option<LatenessSample>; 3]>,
+}
+
+impl FleetView for SampledView<'_> {
+    fn get_heartbeat_ns(&self, aircraft: u32, process: Process) -> Option<i64> {
+        self.world_view.get_heartbeat_ns(aircraft, process)
+    }
+
+    fn get_lateness_samples(&self, aircraft: u32) -> [Option<LatenessSample>; 3] {
+        self.samples[aircraft as usize]
+    }
+
+    fn has_open_commands(&self, _: u32) -> bool {
+        false
+    }
+}
+
+/// A round trip to host `slow_index` is 10 ms late. Host `dead_index` stops after 1 s.
+fn run_balancer(aircraft_count: u32, slow_index: Option<usize>, dead_index: Option<usize>) -> World {
+    let (mut world, mut balancer) = (World::new(aircraft_count, HOST_COUNT), Balancer::default());
+    let subjects = [Process::LANES, [Process::CARGO, Process::ENGINE, Process::FUEL]].concat();
+    for tick_index in 0..TICK_COUNT {
+        world.hosts.down.extend(dead_index.filter(|_| tick_index >= 50));
+        let counter = tick_index / 10;
+        let samples = world.coordinator.get_configurations().values().map(|current| {
+            [0, 1, 2].map(|lane_index| {
+                let subject = subjects[(counter as usize + lane_index) % subjects.len()];
+                let lateness_ms = if Some(current.get_slot(subject).host_index) == slow_index { 10 } else { 0 };
+                Some(LatenessSample { counter, subject, lateness_ms })
+            })
+        });
+        let view = SampledView { world_view: &world.hosts, samples: samples.collect() };
+        balancer.request_moves(&mut world.coordinator, world.hosts.now_ns, &view);
+        world.run_tick(usize::MAX);
+    }
+    world
+}
+
+fn select_remaining(world: &World, host_index: usize) -> ProcessSet {
+    let configurations = world.coordinator.get_configurations().values();
+    configurations.fold(ProcessSet::default(), |all, current| all | select_processes(current, host_index))
+}
+
+#[test]
+fn slow_host_of_a_small_fleet_keeps_only_discrete_actuators() {
+    let frame_path = ProcessSet::COMPUTERS | ProcessSet::SENSORS | ProcessSet::LANES;
+    for aircraft_count in [3, 4, 5] {
+        for slow_index in 0..HOST_COUNT {
+            let remaining = select_remaining(&run_balancer(aircraft_count, Some(slow_index), None), slow_index);
+            assert!(!remaining.has_any(frame_path), "{aircraft_count} aircraft, host {slow_index}: {remaining:?}");
+        }
+    }
+}
+
+#[test]
+fn dead_host_of_a_small_fleet_keeps_nothing() {
+    for aircraft_count in [2, 4, 5, 11] {
+        for dead_index in 0..HOST_COUNT {
+            let world = run_balancer(aircraft_count, None, Some(dead_index));
+            assert!(!world.is_host_used(dead_index), "{aircraft_count} aircraft: loads {:?}", world.list_loads());
+        }
+    }
+}
+
+#[test]
+fn dense_fleet_leaves_a_dead_host_and_no_slow_one() {
+    let count_moved = |world: World| world.coordinator.describe_fleet().moved_process_count;
+    assert!(count_moved(run_balancer(8 * HOST_COUNT as u32, Some(1), None)) > 0);
+    assert_eq!(count_moved(run_balancer(16 * HOST_COUNT as u32, Some(1), None)), 0);
+    assert!(!run_balancer(16 * HOST_COUNT as u32, None, Some(1)).is_host_used(1));
+}

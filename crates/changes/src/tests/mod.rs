@@ -1,0 +1,206 @@
+mod balancing;
+mod deployments;
+mod key_files;
+mod world;
+
+use gerrow_api::changes::ChangeState;
+use gerrow_record::Process;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use self::world::{World, create_apply};
+use crate::records::{Move, MoveCause};
+use crate::{Change, Records, Submission};
+
+fn move_first_channel(target: usize) -> Move {
+    Move { processes: Process::CHANNELS[0].into(), source: 0, target, cause: MoveCause::Automatic }
+}
+
+#[test]
+fn drain_empties_a_host_as_planned_whether_it_is_up_or_down() {
+    for down in [None, Some(2)] {
+        let (mut world, change) = (World::new(16, 8), Change::Drain { host_index: 2 });
+        world.hosts.down.extend(down);
+        let plan = world.coordinator.plan_change(&change).unwrap();
+        world.submit_change("drain", change).unwrap();
+        world.finish_changes();
+        assert!(!world.is_host_used(2));
+        assert_eq!(world.coordinator.get_progress("drain").unwrap().moved_process_count, 28);
+        for step in plan.steps {
+            let slot = world.coordinator.get_configurations()[&step.aircraft].get_slot(step.processes[0]);
+            assert_eq!(step.target, Some(format!("fc{}", slot.host_index)));
+        }
+    }
+}
+
+#[test]
+fn six_hosts_drain_to_five_with_the_computers_apart_and_fill_again() {
+    let mut world = World::new(12, 6);
+    world.submit_change("drain", Change::Drain { host_index: 0 }).unwrap();
+    world.finish_changes();
+    for current in world.coordinator.get_configurations().values() {
+        let hosts =
+            std::collections::BTreeSet::from(Process::COMPUTERS.map(|process| current.get_slot(process).host_index));
+        assert_eq!(hosts.len(), 5);
+    }
+    world.submit_change("undrain", Change::Undrain { host_index: 0 }).unwrap();
+    world.finish_changes();
+    assert!(world.list_loads().iter().all(|load| load.abs_diff(28) <= 3), "{:?}", world.list_loads());
+}
+
+#[test]
+fn step_waits_while_another_host_of_the_aircraft_is_down() {
+    let mut world = World::new(1, 8);
+    world.hosts.down.insert(1);
+    world.submit_change("drain", Change::Drain { host_index: 0 }).unwrap();
+    world.run_for(100);
+    assert_eq!(
+        world.coordinator.get_progress("drain").unwrap().waits,
+        ["aircraft 0: host fc1 is unreachable: timed out"]
+    );
+    assert!(world.journal.configurations.is_empty());
+    world.submit_change("dead", Change::Drain { host_index: 1 }).unwrap();
+    world.finish_changes();
+    assert!(!world.is_host_used(0) && !world.is_host_used(1));
+}
+
+#[test]
+fn processes_return_if_their_new_host_dies_after_the_fence() {
+    let mut world = World::new(1, 8);
+    world.coordinator.request_move(0, move_first_channel(7)).unwrap();
+    while world.journal.configurations.is_empty() {
+        world.run_tick(usize::MAX);
+    }
+    world.hosts.down.insert(7);
+    world.finish_changes();
+    let slot = world.coordinator.get_configurations()[&0].get_slot(Process::CHANNELS[0]);
+    assert_eq!((slot.host_index, slot.slot_version), (0, 2));
+}
+
+#[test]
+fn added_hosts_get_their_share_and_a_replaced_one_moves_nothing_else() {
+    let count_moves = |world: &World, change| {
+        let plan = world.coordinator.plan_change(&change).unwrap();
+        plan.steps.iter().map(|step| step.processes.len()).sum::<usize>()
+    };
+    let world = World::new(4000, 200);
+    assert_eq!(count_moves(&world, create_apply(4000, 0..200)), 0);
+    assert_eq!(count_moves(&world, create_apply(4000, 1..201)), 280);
+    assert!(count_moves(&world, create_apply(4000, 0..202)).abs_diff(2 * 277) <= 6);
+}
+
+#[test]
+fn rotation_gives_every_slot_new_keys_and_restarts_none() {
+    let mut world = World::new(3, 6);
+    world.submit_change("keys", Change::RotateKeys).unwrap();
+    world.finish_changes();
+    for current in world.coordinator.get_configurations().values() {
+        let mut slots = current.topology.iter_onboard().map(|process| current.get_slot(process));
+        assert!(current.get_key_epochs() == (1, None) && slots.all(|slot| slot.slot_version == 0));
+    }
+}
+
+#[test]
+fn aircraft_is_retired_once_its_commands_have_ended() {
+    let mut world = World::new(2, 6);
+    world.hosts.has_open_commands = true;
+    world.submit_change("add", Change::AddAircraft).unwrap();
+    world.submit_change("retire", Change::RetireAircraft { aircraft: 0 }).unwrap();
+    world.run_for(10);
+    assert_eq!(world.list_loads().iter().sum::<usize>(), 3 * 14);
+    world.hosts.has_open_commands = false;
+    world.finish_changes();
+    assert_eq!(world.list_loads().iter().sum::<usize>(), 2 * 14);
+}
+
+#[test]
+fn refused_change_names_its_cause_and_stores_nothing() {
+    let mut world = World::new(6, 6);
+    for (change, expected) in [
+        (create_apply(6, 0..2), "no host can take its processes"),
+        (create_apply(5, 0..6), "retired_aircraft"),
+        (Change::RetireAircraft { aircraft: 6 }, "the fleet has 6"),
+        (Change::Drain { host_index: 6 }, "no host with index 6"),
+    ] {
+        let error = world.submit_change("a", change).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    let stale = Submission { id: "a".into(), revision: Some(7), ..Submission::default() };
+    assert!(world.coordinator.submit_change(&Change::RotateKeys, stale).unwrap_err().to_string().contains("stale"));
+    assert!(world.coordinator.request_move(0, move_first_channel(1)).is_err());
+    world.run_for(1);
+    assert_eq!(world.journal, Records::default());
+}
+
+#[test]
+fn removed_host_cannot_return_with_its_old_keys() {
+    let mut world = World::new(4, 7);
+    world.submit_change("remove", create_apply(4, 1..7)).unwrap();
+    world.finish_changes();
+    assert!(world.submit_change("add", create_apply(4, 0..7)).unwrap_err().to_string().contains("new key file"));
+}
+
+#[test]
+fn cancelled_change_takes_no_further_step() {
+    let mut world = World::new(1, 8);
+    world.hosts.down.insert(1);
+    world.submit_change("keys", Change::RotateKeys).unwrap();
+    world.coordinator.cancel_change("keys").unwrap();
+    world.hosts.down.clear();
+    world.finish_changes();
+    assert_eq!(world.coordinator.get_progress("keys").unwrap().state, ChangeState::Cancelled);
+    assert!(world.journal.configurations.is_empty());
+}
+
+#[test]
+fn empty_journal_continues_from_the_hosts() {
+    let mut world = World::new(8, 7);
+    world.submit_change("grow", create_apply(8, 0..9)).unwrap();
+    world.finish_changes();
+    let expected = std::mem::take(&mut world.journal).configurations;
+    world.restart_coordinator(1000);
+    world.finish_changes();
+    assert_eq!(world.journal.configurations, expected);
+    assert_eq!(world.list_loads().len(), 9);
+}
+
+#[test]
+fn added_host_with_an_empty_disk_gets_its_configurations_again() {
+    let mut world = World::new(8, 7);
+    world.submit_change("grow", create_apply(8, 0..8)).unwrap();
+    world.finish_changes();
+    world.hosts.installed.retain(|&(host_index, _), _| host_index != 7);
+    world.finish_changes();
+    assert!(world.is_host_used(7));
+}
+
+#[test]
+fn changes_complete_after_crashes_of_the_coordinator_and_of_hosts() {
+    for seed in 0..200 {
+        let (mut world, mut random) = (World::new(6, 8), Xoshiro256PlusPlus::seed_from_u64(seed));
+        let changes = [
+            Change::Drain { host_index: 3 },
+            Change::RotateKeys,
+            create_apply(7, 1..11),
+            Change::RetireAircraft { aircraft: 2 },
+        ];
+        for (index, change) in changes.into_iter().enumerate() {
+            world.submit_change(&index.to_string(), change).unwrap();
+            for _ in 0..random.random_range(0..200) {
+                match random.random_range(0..40) {
+                    0 => world.hosts.down = [random.random_range(0..22)].into(),
+                    1 => world.run_for(4),
+                    2..5 => {
+                        world.run_tick(random.random_range(0..4));
+                        world.restart_coordinator(0);
+                    }
+                    _ => world.run_tick(usize::MAX),
+                }
+            }
+        }
+        world.hosts.down = [0, 3].into_iter().take(seed as usize % 2).collect();
+        world.finish_changes();
+        assert!(!world.is_host_used(0) && !world.is_host_used(3), "seed {seed}");
+        assert_eq!(world.list_loads().iter().sum::<usize>(), 6 * 14, "seed {seed}");
+    }
+}

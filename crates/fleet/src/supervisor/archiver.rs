@@ -1,0 +1,47 @@
+//! The thread that copies the flight record to its archive directory.
+
+use std::io;
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use gerrow_record::RecordMirror;
+
+use super::log::log_warning;
+
+const COPY_INTERVAL: Duration = Duration::from_secs(2);
+
+pub struct Archiver {
+    stop: Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Archiver {
+    pub fn start_thread(mirror: RecordMirror) -> io::Result<Self> {
+        let (stop, stop_receiver) = channel();
+        let copy_until_stop = move || {
+            let (mut is_final, mut was_failing) = (false, false);
+            while !is_final {
+                is_final = stop_receiver.recv_timeout(COPY_INTERVAL) != Err(RecvTimeoutError::Timeout);
+                let result = mirror.copy_segments(is_final);
+                match (std::mem::replace(&mut was_failing, result.is_err()), result) {
+                    (false, Err(error)) => log_warning(format_args!(
+                        "warning: the flight record is not being archived: {error}; free space or repair the archive's disk"
+                    )),
+                    (_, Ok(missed_count @ 1..)) => log_warning(format_args!(
+                        "warning: {missed_count} segments of the flight record expired before they were archived"
+                    )),
+                    (true, Ok(_)) => log_warning("the flight record is being archived again"),
+                    _ => {}
+                }
+            }
+        };
+        Ok(Self { stop, thread: std::thread::Builder::new().name("archiver".into()).spawn(copy_until_stop)? })
+    }
+
+    /// Copies the rest of a record that is no longer written.
+    pub fn finish_archive(self) {
+        drop(self.stop);
+        let _ = self.thread.join();
+    }
+}

@@ -1,0 +1,161 @@
+//! What any replica can ask of the leader, and the leader's replies.
+
+use gerrow_api::{Command, CommandKeys};
+use gerrow_law::{SettingValues, TableContent};
+use gerrow_mavlink::{LeaderRequest, LeaderResponse};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, Process};
+use gerrow_uplink::JournalId;
+use serde::{Deserialize, Serialize};
+
+use crate::journal::ValueEdit;
+
+/// One chain of commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Target {
+    pub aircraft: u32,
+    pub actuator: Process,
+}
+
+impl From<&Command> for Target {
+    fn from(command: &Command) -> Self {
+        Self { aircraft: command.aircraft, actuator: command.action.get_actuator() }
+    }
+}
+
+/// What happens to a submission while its aircraft's queue is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SlotPolicy {
+    Wait,
+    /// For a caller that submits one command at a time, where a wait would delay a later protective command.
+    Reject,
+}
+
+/// The interface through which a submission has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Interface {
+    Http,
+    Mavlink,
+}
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct SubmitRequest {
+    pub aircraft: u32,
+    pub spec: CommandSpec,
+    /// The rows whose digest `spec` has.
+    pub table: Option<TableContent>,
+    pub ttl_ms: u32,
+    /// The Unix time of the client's first attempt, if the client gave it.
+    pub issued_at_ms: Option<u64>,
+    /// The Unix time at which the request reached a replica.
+    pub received_at_ms: u64,
+    pub operator: String,
+    pub slot_policy: SlotPolicy,
+    pub interface: Interface,
+}
+
+impl SubmitRequest {
+    pub fn get_target(&self) -> Target {
+        Target { aircraft: self.aircraft, actuator: self.spec.action.get_actuator() }
+    }
+}
+
+/// What only the leader can do. The caller has checked the operator's rights.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    Submit(SubmitRequest),
+    Cancel {
+        id: CommandId,
+        target: Target,
+        operator: String,
+    },
+    /// Finds an ID whose row or outcome may still be fetched. With a `target`, it is reported as absent only with proof.
+    Find {
+        id: CommandId,
+        target: Option<Target>,
+    },
+    Edit(ValueEdit),
+    Waive {
+        target: Target,
+        operator: String,
+    },
+    Acknowledge {
+        aircraft: u32,
+        time_unix_us: u64,
+        operator: String,
+    },
+    /// `None` stands for every aircraft, and a number outside the range for none.
+    GetRecovery {
+        aircraft: Option<u32>,
+    },
+    Mavlink(Box<LeaderRequest>),
+    /// JSON for the coordinator of changes, which runs beside the core.
+    Change(String),
+    GetSettings {
+        aircraft: u32,
+    },
+}
+
+impl Operation {
+    /// Returns the action of the command that it may submit.
+    pub fn find_submitted_action(&self) -> Option<CommandAction> {
+        match self {
+            Self::Submit(request) => Some(request.spec.action),
+            Self::Mavlink(request) => request.find_submitted_action(),
+            _ => None,
+        }
+    }
+
+    /// Returns the chain that it is about.
+    pub fn get_target(&self) -> Option<Target> {
+        match self {
+            Self::Submit(request) => Some(request.get_target()),
+            Self::Cancel { target, .. } | Self::Waive { target, .. } => Some(*target),
+            Self::Find { target, .. } => *target,
+            Self::Mavlink(request) => Some(Target {
+                aircraft: request.get_aircraft(),
+                actuator: request.find_submitted_action()?.get_actuator(),
+            }),
+            Self::Edit(_)
+            | Self::Acknowledge { .. }
+            | Self::GetRecovery { .. }
+            | Self::Change(_)
+            | Self::GetSettings { .. } => None,
+        }
+    }
+}
+
+/// How far a journal that may be stale has caught up from the aircraft.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveryStatus {
+    pub journal_id: JournalId,
+    /// An aircraft of which the journal may soon get commands or outcomes that clients have already seen.
+    pub pending_aircraft: Option<u32>,
+    /// The aircraft of which it may lack any, in ascending order.
+    pub incomplete_aircraft: Vec<u32>,
+    /// The rows that are open, although their commands may have an outcome.
+    pub unconfirmed_ids: CommandKeys,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The command after a commit that the request caused, which proves that the replica still led.
+    Written(Command),
+    /// The command as the replica holds it. A newer leader may have changed it.
+    Found(Command),
+    /// Whether the edit took effect.
+    Edited(bool),
+    Recovery(RecoveryStatus),
+    Mavlink(LeaderResponse),
+    /// JSON.
+    Change(String),
+    Settings(SettingValues),
+}
+
+impl Reply {
+    pub fn into_command(self) -> Command {
+        match self {
+            Self::Written(command) | Self::Found(command) => command,
+            _ => unreachable!("an operation on a command is answered with that command"),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The thread that runs the [`Coordinator`] of changes while this replica leads. On every replica it keeps the roster current.
+
+mod hosts;
+mod requests;
+mod store;
+mod transfers;
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use gerrow_api::changes::{HostCondition, HostOverview};
+use gerrow_api::{ApiError, ReplicaHealth};
+use gerrow_changes::{Action, Balancer, Coordinator, FleetView};
+use gerrow_configuration::HostIdentity;
+use gerrow_journal::JournalReader;
+use gerrow_journal::inbox::Request;
+use gerrow_journal::replication::get_epoch;
+use gerrow_protocol::lateness::LatenessSample;
+use gerrow_record::Process;
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::print_warning;
+use gerrow_uplink::Health;
+
+use self::hosts::{HostClient, VerifiedReport};
+pub use self::requests::ChangeCall;
+use self::store::Store;
+use self::transfers::{Transfers, fetch_inventory, serve_transfers};
+use crate::{ChangeAuthority, Gateway};
+
+const BUSY_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_INTERVAL: Duration = Duration::from_millis(200);
+
+pub enum Input {
+    /// A request for the leader of `term`, with the identities of the hosts that it adds, once those have been asked.
+    Request {
+        term: u64,
+        request: Box<Request>,
+        added_hosts: Option<Result<Vec<HostIdentity>, ApiError>>,
+    },
+    Report {
+        term: u64,
+        host_index: usize,
+        result: Result<VerifiedReport, String>,
+    },
+}
+
+pub struct ServiceHandle {
+    pub inputs: Sender<Input>,
+    /// The key of the journal's value from which the roster follows.
+    pub inventory_key: String,
+}
+
+struct Service {
+    gateway: Gateway,
+    config: Arc<ChangeAuthority>,
+    store: Store,
+    hosts: HostClient,
+    runtime: tokio::runtime::Handle,
+    inputs: Sender<Input>,
+}
+
+/// Call it inside the Tokio runtime, before the API serves requests.
+pub fn start_service(gateway: &Gateway, config: ChangeAuthority, reader: JournalReader) -> Result<()> {
+    let ((inputs, queue), config) = (mpsc::channel(), Arc::new(config));
+    let (store, hosts) = (Store::new(gateway.clone(), reader, &config.layout_id), HostClient::new(config.clone()));
+    gateway.set_change_service(ServiceHandle { inputs: inputs.clone(), inventory_key: store.get_inventory_key() });
+    let mut service =
+        Service { gateway: gateway.clone(), config, store, hosts, runtime: tokio::runtime::Handle::current(), inputs };
+    tokio::spawn(serve_transfers(gateway.clone()));
+    service.store.refresh_roster();
+    std::thread::Builder::new().name("changes".into()).spawn(move || service.run_terms(&queue))?;
+    Ok(())
+}
+
+impl Service {
+    fn get_own_term(&self) -> Option<u64> {
+        let group = self.gateway.get_group();
+        let leader = group.view.borrow().leader?;
+        (leader.index == group.membership.own_index && group.is_running()).then_some(leader.term)
+    }
+
+    fn list_healthy_replicas(&self) -> Vec<String> {
+        let replicas = self.gateway.get_group().list_replicas().into_iter();
+        let is_member = |health| matches!(health, ReplicaHealth::Healthy | ReplicaHealth::DiskSlow);
+        replicas.filter(|replica| is_member(replica.health)).map(|replica| replica.host).collect()
+    }
+
+    /// A dropped request is repeated by its caller.
+    fn run_terms(&mut self, queue: &Receiver<Input>) {
+        let mut last_failure = None;
+        while self.gateway.get_group().is_running() {
+            if let Some(term) = self.get_own_term() {
+                let failure = self.coordinate_changes(term, queue).err().map(|error| format!("{error:#}"));
+                if let Some(failure) =
+                    failure.as_ref().filter(|_| failure != last_failure && self.get_own_term() == Some(term))
+                {
+                    print_warning!("gateway: changes of the fleet are suspended: {failure}");
+                }
+                last_failure = failure;
+                self.publish_hosts(Vec::new());
+            }
+            let _ = queue.recv_timeout(IDLE_INTERVAL);
+            self.store.refresh_roster();
+        }
+    }
+
+    /// Updates the metrics, and logs each host that has become slow, overloaded or dead.
+    fn publish_hosts(&self, hosts: Vec<HostOverview>) {
+        let previous = self.gateway.get_metrics().replace_hosts(hosts.clone());
+        for (host, _) in hosts.iter().zip(previous).filter(|(host, previous)| host.condition > previous.condition) {
+            if let Some(condition) = host.condition.filter(|&condition| condition >= HostCondition::Slow) {
+                print_warning!("gateway: host {} is {}", host.name, format!("{condition:?}").to_lowercase());
+            }
+        }
+    }
+
+    fn coordinate_changes(&mut self, term: u64, queue: &Receiver<Input>) -> Result<()> {
+        let ChangeAuthority { settings, inventory, base_configurations, .. } = ChangeAuthority::clone(&self.config);
+        let mut stored = self.store.read_records()?;
+        if stored.inventory.is_none() && settings.is_added_gateway(settings.gateway_index) {
+            let fetched = self.runtime.block_on(fetch_inventory(&self.gateway));
+            stored.inventory = Some(fetched.context("cannot copy the list of hosts and aircraft from gateway 0")?);
+            self.store.write_records(term, &stored)?;
+        }
+        // A journal can lose commits only when its epoch rises.
+        let mut coordinator = Coordinator::new(settings, inventory, base_configurations, stored, get_epoch(term));
+        if coordinator.get_inventory().tail_numbers.is_none() || !self.config.has_fleet_file {
+            coordinator.set_tail_numbers(self.gateway.get_base_tail_numbers());
+        }
+        coordinator.survey_hosts();
+        self.hosts.surveyed_hosts.clear();
+        self.store.refresh_roster();
+        let (mut balancer, mut interval) = (Balancer::default(), Duration::ZERO);
+        let mut transfers =
+            Transfers::new(self.gateway.clone(), self.runtime.clone(), self.config.settings.authority_generation);
+        while self.get_own_term() == Some(term) {
+            let mut replies = Vec::new();
+            for input in queue.recv_timeout(interval).into_iter().chain(queue.try_iter()).collect::<Vec<_>>() {
+                match input {
+                    Input::Request { term: other, .. } | Input::Report { term: other, .. } if other != term => {}
+                    Input::Request { request, added_hosts, .. } => {
+                        replies.extend(self.handle_request(&mut coordinator, &balancer, term, request, added_hosts))
+                    }
+                    Input::Report { host_index, result: Ok(report), .. } => {
+                        self.hosts.surveyed_hosts.insert(host_index);
+                        balancer.set_suspended_aircraft(host_index, report.suspended_aircraft);
+                        coordinator.handle_report(host_index, report.aircraft, report.newer, read_monotonic_ns())
+                    }
+                    Input::Report { host_index, result: Err(cause), .. } => {
+                        coordinator.handle_failure(host_index, cause, read_monotonic_ns())
+                    }
+                }
+            }
+            let view = LeaderView {
+                service: self,
+                refused_aircraft: self.gateway.list_refusals().into_keys().collect(),
+                busy_aircraft: OnceCell::new(),
+            };
+            if balancer.request_moves(&mut coordinator, read_monotonic_ns(), &view) {
+                self.publish_hosts(balancer.describe_fleet(&coordinator).hosts);
+            }
+            let actions = coordinator.poll_actions(read_monotonic_ns(), &view);
+            interval = if coordinator.is_idle() { IDLE_INTERVAL } else { BUSY_INTERVAL };
+            for action in actions {
+                match action {
+                    Action::Store(records) => {
+                        self.store.write_records(term, &records)?;
+                        coordinator.handle_stored();
+                        interval = Duration::ZERO;
+                    }
+                    Action::Exchange { host, configurations, known_versions } => {
+                        let (inputs, host_index) = (self.inputs.clone(), host.index);
+                        let send_report = move |result| _ = inputs.send(Input::Report { term, host_index, result });
+                        self.hosts.start_exchange(host, &configurations, known_versions, send_report)?;
+                    }
+                }
+            }
+            transfers.follow_coordinator(&coordinator);
+            // No client sees a state before it is durable.
+            replies.into_iter().for_each(|(sender, reply)| _ = sender.send(reply));
+        }
+        Ok(())
+    }
+}
+
+struct LeaderView<'a> {
+    service: &'a Service,
+    refused_aircraft: BTreeSet<u32>,
+    /// The aircraft with open commands; `None` if the journal is unavailable.
+    busy_aircraft: OnceCell<Option<BTreeSet<u32>>>,
+}
+
+impl FleetView for LeaderView<'_> {
+    fn get_heartbeat_ns(&self, aircraft: u32, process: Process) -> Option<i64> {
+        self.service.gateway.find_heartbeat_ns(aircraft, process, Health::Healthy)
+    }
+
+    fn is_starting(&self, aircraft: u32, process: Process) -> bool {
+        self.service.gateway.find_heartbeat_ns(aircraft, process, Health::Starting).is_some()
+    }
+
+    fn get_lateness_samples(&self, aircraft: u32) -> [Option<LatenessSample>; 3] {
+        self.service.gateway.get_lateness_samples(aircraft).unwrap_or_default()
+    }
+
+    fn is_replica_healthy(&self, host: &str) -> bool {
+        self.service.list_healthy_replicas().iter().any(|name| name.eq_ignore_ascii_case(host))
+    }
+
+    /// The driver accepts commands until the roster refuses them.
+    fn has_open_commands(&self, aircraft: u32) -> bool {
+        let is_reachable =
+            |aircraft| Process::CONTROLLERS.iter().any(|&process| self.get_heartbeat_ns(aircraft, process).is_some());
+        let list_busy = || self.service.store.list_busy_aircraft(self.service.get_own_term()?, is_reachable).ok();
+        !self.refused_aircraft.contains(&aircraft)
+            || self.busy_aircraft.get_or_init(list_busy).as_ref().is_none_or(|busy| busy.contains(&aircraft))
+    }
+}

@@ -1,0 +1,190 @@
+//! One replica's access to the fleet record, or to its gateway's copy.
+//!
+//! A replica also keeps every revocation that it has seen in a file beside its journal. The file grants nothing, so it
+//! needs no owner, and a journal that is rebuilt, restored or outvoted by stale replicas revives no token.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use gerrow_api::ApiError;
+use gerrow_journal::FLEET_RECORD_KEY;
+use gerrow_runtime::files::replace_file;
+use gerrow_runtime::print_warning;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::shared_refresh::SharedRefresh;
+use super::{FleetRecord, Upgrade};
+use crate::Gateway;
+use crate::operators::{OperatorEntry, TokenHash};
+
+/// One hash a line, in hexadecimal.
+const REVOCATION_FILE_NAME: &str = "revoked-tokens";
+/// Between two exchanges with the first gateway. A starting replica waits this long for its first exchanges.
+const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(1);
+/// For the own leader or another gateway. It is below the time for which the command line waits for a reply.
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_millis(2500);
+
+struct Cache {
+    record: FleetRecord,
+    /// Includes those of `record`.
+    revoked: BTreeSet<TokenHash>,
+}
+
+pub struct RecordStore {
+    pub gateway: Gateway,
+    /// Of the whole fleet.
+    pub(super) aircraft_count: u32,
+    cache: Mutex<Cache>,
+    shared_refresh: SharedRefresh,
+    /// Set after the upgrade and the first exchanges.
+    start: SetOnce<()>,
+    revocation_path: PathBuf,
+    /// The number of hashes in that file.
+    stored_revocation_count: Mutex<usize>,
+}
+
+impl RecordStore {
+    /// `record` is from the journal in `data_directory`, which may be behind.
+    pub fn new(gateway: Gateway, record: FleetRecord, data_directory: &Path, aircraft_count: u32) -> Self {
+        let revocation_path = data_directory.join(REVOCATION_FILE_NAME);
+        // The journal has the same revocations, so a lost line matters only if that is damaged too.
+        let bytes = std::fs::read(&revocation_path).unwrap_or_default();
+        let stored = BTreeSet::from_iter(String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()));
+        Self {
+            gateway,
+            aircraft_count,
+            cache: Mutex::new(Cache { revoked: &stored | &record.operators.revoked, record }),
+            shared_refresh: SharedRefresh::default(),
+            start: SetOnce::new(),
+            revocation_path,
+            stored_revocation_count: Mutex::new(stored.len()),
+        }
+    }
+
+    pub fn is_first_gateway(&self) -> bool {
+        self.gateway.get_group().membership.gateway_index == 0
+    }
+
+    /// Returns the cached entries of the token with `hash`.
+    pub fn list_entries(&self, hash: TokenHash) -> Vec<OperatorEntry> {
+        let Cache { record, revoked } = &*self.lock_cache();
+        let is_valid = |entry: &&OperatorEntry| entry.token_hash == hash && !revoked.contains(&hash);
+        record.operators.entries.iter().filter(is_valid).cloned().collect()
+    }
+
+    pub fn list_revocations(&self) -> BTreeSet<TokenHash> {
+        self.lock_cache().revoked.clone()
+    }
+
+    /// This replica refuses the tokens at once, and passes the revocations on to the record.
+    pub fn add_revocations(&self, revoked: &BTreeSet<TokenHash>) {
+        self.lock_cache().revoked.extend(revoked);
+    }
+
+    fn lock_cache(&self) -> MutexGuard<'_, Cache> {
+        self.cache.lock().expect("no holder panics")
+    }
+
+    /// Waits until the cache has every change that this gateway had confirmed at `time`.
+    pub async fn wait_until_current(self: &Arc<Self>, time: Instant) -> Result<(), ApiError> {
+        let group = self.gateway.get_group();
+        let refresh = async {
+            self.start.wait().await;
+            // Each change of a single gateway passes through this cache.
+            if group.is_replicated() { self.refresh_cache(time).await } else { Ok(()) }
+        };
+        tokio::select! {
+            biased;
+            result = timeout(REPLY_TIMEOUT, refresh) => result.map_err(|_| describe_refresh_timeout())?,
+            outage = group.wait_for_outage() => Err(outage),
+        }
+    }
+
+    async fn refresh_cache(self: &Arc<Self>, time: Instant) -> Result<(), ApiError> {
+        let store = self.clone();
+        let refresh = async move {
+            let read = timeout(REPLY_TIMEOUT, store.gateway.get_value::<FleetRecord>(FLEET_RECORD_KEY));
+            let record = read.await.map_err(|_| describe_refresh_timeout())??.unwrap_or_default();
+            store.add_revocations(&record.operators.revoked);
+            store.lock_cache().record = record;
+            Ok(())
+        };
+        self.shared_refresh.wait_for_refresh(time, refresh).await
+    }
+
+    /// Returns the record with every change that this gateway has committed.
+    pub async fn read_record(self: &Arc<Self>) -> Result<FleetRecord, ApiError> {
+        self.refresh_cache(Instant::now()).await?;
+        Ok(self.lock_cache().record.clone())
+    }
+
+    /// Replaces the record atomically, and returns the new one. `update` may run again on its own result.
+    pub async fn update_record(
+        self: &Arc<Self>,
+        update: impl Fn(&FleetRecord) -> Result<FleetRecord, ApiError>,
+    ) -> Result<FleetRecord, ApiError> {
+        let complete_update = |record: &FleetRecord| {
+            let updated = update(record)?;
+            Ok(if self.is_first_gateway() { updated.add_revocations(&self.list_revocations()) } else { updated })
+        };
+        let current = self.read_record().await?;
+        if complete_update(&current)? == current {
+            return Ok(current);
+        }
+        self.gateway.update_value(FLEET_RECORD_KEY, |record| complete_update(&record.unwrap_or_default())).await?;
+        self.read_record().await
+    }
+
+    /// Writes the revocations to their file, if it lacks one.
+    pub async fn store_revocations(self: &Arc<Self>) -> Result<(), ApiError> {
+        let store = self.clone();
+        let write_file = move || {
+            let mut stored_count = store.stored_revocation_count.lock().expect("no holder panics");
+            let revoked = store.list_revocations();
+            if revoked.len() > *stored_count {
+                let lines = String::from_iter(revoked.iter().map(|hash| format!("{hash}\n")));
+                replace_file(&store.revocation_path, lines.as_bytes())?;
+                *stored_count = revoked.len();
+            }
+            anyhow::Ok(())
+        };
+        let result = tokio::task::spawn_blocking(write_file).await.unwrap_or_else(|error| Err(error.into()));
+        result.map_err(|error| ApiError::Unavailable(format!("{error:#}")))
+    }
+
+    /// Performs `upgrade`, and then keeps the record and its copies equal until the process ends.
+    pub async fn synchronize_record(self: Arc<Self>, upgrade: Upgrade) {
+        // Every request reports why the journal is unavailable, so these failures are not logged.
+        while upgrade.import_operators(&self).await.is_err() {
+            sleep(SYNCHRONIZATION_INTERVAL / 20).await;
+        }
+        tokio::spawn(self.clone().serve_exchanges());
+        let exchanges = self.iter_partners().map(|gateway_index| self.exchange_record(gateway_index));
+        let _ = timeout(SYNCHRONIZATION_INTERVAL, join_all(exchanges)).await;
+        let _ = self.start.set(());
+        let mut last_write = Ok(());
+        loop {
+            sleep(SYNCHRONIZATION_INTERVAL).await;
+            let Ok(record) = self.update_record(|record| Ok(record.clone())).await else { continue };
+            let has_new_revocation = record.operators.revoked != self.list_revocations();
+            if !self.is_first_gateway() && (self.gateway.get_group().is_leader() || has_new_revocation) {
+                let _ = self.exchange_record(0).await;
+            }
+            let write = self.store_revocations().await;
+            if let (Ok(()), Err(error)) = (last_write, &write) {
+                print_warning!("gateway: {error}");
+            }
+            last_write = write;
+        }
+    }
+}
+
+fn describe_refresh_timeout() -> ApiError {
+    ApiError::Unavailable(format!(
+        "this replica of the gateway did not catch up within {REPLY_TIMEOUT:?}, so it can't check tokens; use another"
+    ))
+}

@@ -1,0 +1,190 @@
+//! The client of another gateway: HTTP/2 over an authenticated connection to one of its replicas.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::http::Extensions;
+use axum::response::Response;
+use futures_util::future::select_ok;
+use futures_util::{StreamExt, stream};
+use gerrow_api::{ApiError, OtherGateway};
+use gerrow_journal::inbox::Withdrawal;
+use gerrow_journal::replication::{Connection, CurrentLink, GatewayService, MemberId};
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::BufferedRequest;
+use super::service::{
+    CONTEXT_HEADER, GatewayState, KEEP_ALIVE_INTERVAL, KEEP_ALIVE_TIMEOUT, RequestContext, STATE_PATH,
+};
+use crate::Gateway;
+use crate::handle::acquire_lock;
+use crate::http::access::Credential;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Exceeds the time for which a replica waits for a leader.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The others belong to the client's connection, or carry its token.
+const FORWARDED_HEADERS: [&str; 3] = ["content-type", "last-event-id", "prefer"];
+
+enum Link {
+    /// No attempt has ended since the start or the last failure.
+    Connecting,
+    Connected(SendRequest<Body>),
+    Failed(String),
+}
+
+pub struct Peer {
+    pub index: usize,
+    link: watch::Sender<Link>,
+    /// As it last reported.
+    state: Mutex<GatewayState>,
+    replicas: Vec<CurrentLink>,
+}
+
+pub fn get_withdrawal(extensions: &Extensions) -> Withdrawal {
+    extensions.get().cloned().unwrap_or_default()
+}
+
+pub fn list_hosts(gateway: &Gateway, index: usize) -> Vec<String> {
+    gateway.get_group().get_membership().gateways[index].iter().map(|replica| replica.get_host()).collect()
+}
+
+impl Peer {
+    pub fn start_task(gateway: Gateway, index: usize) -> Arc<Self> {
+        let peer = Arc::new(Self {
+            index,
+            link: watch::Sender::new(Link::Connecting),
+            state: Mutex::default(),
+            replicas: gateway.get_group().get_membership().gateways[index].clone(),
+        });
+        tokio::spawn(peer.clone().maintain_link(gateway));
+        peer
+    }
+
+    async fn maintain_link(self: Arc<Self>, gateway: Gateway) {
+        loop {
+            match self.connect_to_any_replica(&gateway).await {
+                Ok(sender) => {
+                    self.link.send_replace(Link::Connected(sender.clone()));
+                    while self.probe_replica(sender.clone()).await.is_ok() {
+                        sleep(PROBE_INTERVAL).await;
+                    }
+                    self.link.send_replace(Link::Connecting);
+                }
+                Err(error) => {
+                    self.link.send_replace(Link::Failed(format!("{error:#}")));
+                    sleep(PROBE_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn connect_to_any_replica(&self, gateway: &Gateway) -> Result<SendRequest<Body>> {
+        let membership = gateway.get_group().get_membership();
+        let replicas = &membership.gateways[self.index];
+        ensure!(
+            !replicas.is_empty(),
+            "key files of version 1 have no keys between gateways; run `gerrow keygen` again"
+        );
+        let attempts = replicas.iter().enumerate().map(|(replica_index, replica)| {
+            let connect = async move {
+                let member = MemberId { gateway_index: self.index, replica_index };
+                let connection = Connection::connect_to_gateway(membership, member, GatewayService::Api).await?;
+                let (sender, task) = Builder::new(TokioExecutor::new())
+                    .timer(TokioTimer::new())
+                    .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+                    .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+                    .handshake(TokioIo::new(connection.into_byte_stream()))
+                    .await?;
+                tokio::spawn(task);
+                self.probe_replica(sender.clone()).await.map(|()| sender)
+            };
+            Box::pin(async move { connect.await.with_context(|| replica.get_host()) })
+        });
+        Ok(select_ok(Vec::from_iter(attempts)).await?.0)
+    }
+
+    /// Learns the gateway's state. It fails if the replica has no leader.
+    async fn probe_replica(&self, mut sender: SendRequest<Body>) -> Result<()> {
+        let request = Request::get(format!("http://gateway{STATE_PATH}")).body(Body::empty())?;
+        let response = timeout(PROBE_TIMEOUT, sender.send_request(request)).await.context("no reply")??.map(Body::new);
+        if !response.status().is_success() {
+            anyhow::bail!(super::read_error(response).await.error);
+        }
+        let bytes = to_bytes(response.into_body(), usize::MAX).await?;
+        *acquire_lock(&self.state) = postcard::from_bytes(&bytes)?;
+        Ok(())
+    }
+
+    pub fn describe_gateway(&self) -> OtherGateway {
+        let GatewayState { id_prefix, active_aircraft, .. } = acquire_lock(&self.state).clone();
+        let error = match &*self.link.borrow() {
+            Link::Failed(cause) => Some(cause.clone()),
+            _ => None,
+        };
+        OtherGateway {
+            index: self.index,
+            hosts: self.replicas.iter().map(CurrentLink::get_host).collect(),
+            active_aircraft,
+            id_prefix,
+            error,
+        }
+    }
+
+    pub fn serves_aircraft(&self, aircraft: u32) -> bool {
+        acquire_lock(&self.state).aircraft.contains(&aircraft)
+    }
+
+    pub async fn refresh_aircraft(&self) -> Result<(), ApiError> {
+        let result = self.probe_replica(self.wait_for_sender().await?).await;
+        result.map_err(|error| self.describe_outage(&format!("{error:#}")))
+    }
+
+    fn describe_outage(&self, cause: &str) -> ApiError {
+        ApiError::Unavailable(format!("gateway {}, which is unreachable ({cause})", self.index))
+    }
+
+    async fn wait_for_sender(&self) -> Result<SendRequest<Body>, ApiError> {
+        let mut link = self.link.subscribe();
+        match link.wait_for(|link| !matches!(link, Link::Connecting)).await.as_deref() {
+            Ok(Link::Connected(sender)) => Ok(sender.clone()),
+            Ok(Link::Failed(cause)) => Err(self.describe_outage(cause)),
+            _ => unreachable!("this peer holds the sender, and the state is not `Connecting`"),
+        }
+    }
+
+    /// The request's stream stays open after its body, and ends when the client withdraws the request.
+    pub async fn send_request(&self, BufferedRequest { parts, body }: BufferedRequest) -> Result<Response, ApiError> {
+        let describe_refusal = |error| ApiError::Unavailable(format!("the request is for {error}"));
+        let mut sender = self.wait_for_sender().await.map_err(describe_refusal)?;
+        let context = RequestContext { credential: Credential::from_parts(&parts), body_bytes: body.len() };
+        let mut builder = Request::builder()
+            .method(&parts.method)
+            .uri(format!("http://gateway{}", parts.uri.path_and_query().map_or("/", |path| path.as_str())))
+            .header(CONTEXT_HEADER, hex::encode(postcard::to_stdvec(&context).expect("its lengths are known")));
+        for name in FORWARDED_HEADERS {
+            builder = parts.headers.get(name).into_iter().fold(builder, |builder, value| builder.header(name, value));
+        }
+        let withdrawal = get_withdrawal(&parts.extensions);
+        let (_reply_guard, reply_watcher) = watch::channel(());
+        let wait_for_withdrawal = async move {
+            while !withdrawal.is_set() && reply_watcher.has_changed().is_ok() {
+                sleep(WITHDRAWAL_POLL_INTERVAL).await;
+            }
+        };
+        let chunks = stream::iter([Ok::<_, Infallible>(body)]).chain(stream::pending().take_until(wait_for_withdrawal));
+        let request = builder.body(Body::from_stream(chunks)).expect("its parts are those of a valid request");
+        let response = sender.send_request(request).await;
+        let describe_failure =
+            |error| ApiError::report_unknown_result(format!("gateway {} has not replied ({error})", self.index));
+        Ok(response.map_err(describe_failure)?.map(Body::new))
+    }
+}

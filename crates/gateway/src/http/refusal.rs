@@ -1,0 +1,67 @@
+//! The reply to a connection beyond the limit.
+
+use std::time::Duration;
+
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_REQUEST_BYTES: usize = 4096;
+const ERROR_JSON: &str = r#"{"error":"the gateway has too many connections"}"#;
+
+/// Replies when it is dropped, so also if a later refusal ends its wait for the request.
+struct PendingReply<'a> {
+    stream: &'a mut TcpStream,
+    request: Vec<u8>,
+}
+
+impl Drop for PendingReply<'_> {
+    fn drop(&mut self) {
+        let request = String::from_utf8_lossy(&self.request).to_ascii_lowercase();
+        // A standard `EventSource` never reconnects after a status other than 200.
+        let is_event_source =
+            request.starts_with("get /v1/events") && request.contains("\r\naccept: text/event-stream\r\n");
+        let (status, content_type, body) = match is_event_source {
+            true => ("200 OK", "text/event-stream", format!("event: unavailable\nretry: 1000\ndata: {ERROR_JSON}\n\n")),
+            false => ("503 Service Unavailable", "application/json", ERROR_JSON.to_owned()),
+        };
+        let headers = format!("content-type: {content_type}\r\ncontent-length: {}\r\nconnection: close", body.len());
+        let _ = SockRef::from(&*self.stream).send(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").as_bytes());
+    }
+}
+
+/// Reads on, since a close would reset a client that is still sending its request, before it reads the reply.
+pub async fn refuse_connection(mut stream: TcpStream) {
+    let mut reply = PendingReply { stream: &mut stream, request: Vec::with_capacity(MAX_REQUEST_BYTES) };
+    let _ = timeout(REQUEST_TIMEOUT, reply.stream.read_buf(&mut reply.request)).await;
+    drop(reply);
+    let _ = stream.shutdown().await;
+    let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn event_source_gets_a_stream_that_ends_and_any_other_client_503() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (request, expected_status, expected_text) in [
+            ("GET /v1/events HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n", "200", "event: unavailable"),
+            ("GET /v1/events HTTP/1.1\r\n\r\n", "503", ERROR_JSON),
+            ("", "503", ERROR_JSON),
+        ] {
+            let (mut client, mut reply) =
+                (TcpStream::connect(listener.local_addr().unwrap()).await.unwrap(), String::new());
+            client.write_all(request.as_bytes()).await.unwrap();
+            tokio::spawn(refuse_connection(listener.accept().await.unwrap().0));
+            client.read_to_string(&mut reply).await.unwrap();
+            assert!(reply[9..12] == *expected_status && reply.contains(expected_text), "{reply}");
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The immutable files of segments and indexes, which are named by their digests.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use gerrow_runtime::files::{create_inherited_directory, ignore_absence, inherit_owner};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::checksum::Damage;
+
+const DIRECTORY_NAME: &str = "journal-segments";
+const PARTIAL_PREFIX: &str = ".tmp";
+pub const CHUNK_BYTES: usize = 1 << 20;
+
+/// Every database in a directory shares the files: the journal, and each copy that was kept of it.
+pub fn get_segment_directory(database_path: &Path) -> PathBuf {
+    database_path.with_file_name(DIRECTORY_NAME)
+}
+
+pub fn truncate_hash<const N: usize>(hash: blake3::Hash) -> [u8; N] {
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileKind {
+    #[default]
+    Segment,
+    Index,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileName {
+    pub digest: [u8; 16],
+    pub kind: FileKind,
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let extension = if self.kind == FileKind::Segment { "segment" } else { "index" };
+        write!(formatter, "{:032x}.{extension}", u128::from_be_bytes(self.digest))
+    }
+}
+
+impl FileName {
+    pub fn get_path(self, directory: &Path) -> PathBuf {
+        directory.join(self.to_string())
+    }
+
+    fn parse_name(text: &str) -> Option<Self> {
+        let digest = u128::from_str_radix(text.get(..32)?, 16).ok()?.to_be_bytes();
+        let names = [FileKind::Segment, FileKind::Index].map(|kind| Self { digest, kind });
+        names.into_iter().find(|name| name.to_string() == text)
+    }
+}
+
+pub fn list_file_names(directory: &Path) -> io::Result<Vec<FileName>> {
+    let files = ignore_absence(fs::read_dir(directory))?.into_iter().flatten().collect::<io::Result<Vec<_>>>()?;
+    Ok(files.iter().filter_map(|file| FileName::parse_name(file.file_name().to_str()?)).collect())
+}
+
+/// Deletes what a killed writer has left. No other process may be writing to `directory`.
+pub fn remove_partial_files(directory: &Path) {
+    for file in fs::read_dir(directory).into_iter().flatten().flatten() {
+        if file.file_name().as_encoded_bytes().starts_with(PARTIAL_PREFIX.as_bytes()) {
+            let _ = fs::remove_file(file.path());
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedFile {
+    pub name: FileName,
+    pub byte_count: u64,
+}
+
+/// A lack of descriptors or of permissions says nothing about the file.
+fn convert_error(path: &Path, error: io::Error) -> anyhow::Error {
+    let message = format!("cannot read {}: {error}", path.display());
+    let is_lost = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+        || Errno::from_io_error(&error) == Some(Errno::IO);
+    if is_lost { Damage(message).into() } else { anyhow::Error::from(error).context(message) }
+}
+
+impl SealedFile {
+    pub fn open_file(self, directory: &Path) -> Result<OpenFile> {
+        let path = self.name.get_path(directory);
+        let file = File::open(&path).map_err(|error| convert_error(&path, error))?;
+        let (byte_count, open_file) = (file.metadata()?.len(), OpenFile { sealed: self, path, file });
+        ensure!(
+            byte_count == self.byte_count,
+            open_file.describe_damage(&format!("it has {byte_count} bytes; expected {}", self.byte_count))
+        );
+        Ok(open_file)
+    }
+}
+
+pub struct OpenFile {
+    pub sealed: SealedFile,
+    path: PathBuf,
+    file: File,
+}
+
+impl OpenFile {
+    pub fn describe_damage(&self, cause: &str) -> Damage {
+        Damage(format!("{} is damaged: {cause}", self.path.display()))
+    }
+
+    pub fn read_bytes(&self, offset: u64, byte_count: usize) -> Result<Vec<u8>> {
+        ensure!(
+            offset + byte_count as u64 <= self.sealed.byte_count,
+            self.describe_damage("a length exceeds the file")
+        );
+        let mut bytes = vec![0; byte_count];
+        self.file.read_exact_at(&mut bytes, offset).map_err(|error| convert_error(&self.path, error))?;
+        Ok(bytes)
+    }
+
+    /// Passes the whole file to `handle_chunk`. It fails before the last chunk if the digest is wrong.
+    pub fn read_chunks(&self, mut handle_chunk: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
+        let (mut hasher, SealedFile { name, byte_count }) = (blake3::Hasher::new(), self.sealed);
+        for offset in (0..byte_count).step_by(CHUNK_BYTES) {
+            let chunk = self.read_bytes(offset, (byte_count - offset).min(CHUNK_BYTES as u64) as usize)?;
+            let is_last = hasher.update(&chunk).count() == byte_count;
+            ensure!(
+                !is_last || truncate_hash(hasher.finalize()) == name.digest,
+                self.describe_damage("its digest differs from its name")
+            );
+            handle_chunk(chunk)?;
+        }
+        Ok(())
+    }
+
+    pub fn verify_digest(&self) -> Result<()> {
+        self.read_chunks(|_| Ok(()))
+    }
+}
+
+pub struct FileWriter {
+    directory: PathBuf,
+    file: BufWriter<NamedTempFile>,
+    hasher: blake3::Hasher,
+}
+
+impl FileWriter {
+    pub fn new(directory: &Path) -> Result<Self> {
+        create_inherited_directory(directory)?;
+        let file = BufWriter::with_capacity(CHUNK_BYTES, NamedTempFile::with_prefix_in(PARTIAL_PREFIX, directory)?);
+        Ok(Self { directory: directory.to_owned(), file, hasher: blake3::Hasher::new() })
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        self.hasher.count()
+    }
+
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.hasher.update(bytes);
+        Ok(self.file.write_all(bytes)?)
+    }
+
+    /// Makes the file durable under its digest. It replaces any file of that name, which may be damaged.
+    pub fn finish_file(self, kind: FileKind) -> Result<SealedFile> {
+        let name = FileName { digest: truncate_hash(self.hasher.finalize()), kind };
+        let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
+        inherit_owner(file.path())?;
+        file.as_file().sync_all()?;
+        file.persist(name.get_path(&self.directory))?;
+        File::open(&self.directory)?.sync_all()?;
+        super::replace_cached_catalog(None);
+        Ok(SealedFile { name, byte_count: self.hasher.count() })
+    }
+}

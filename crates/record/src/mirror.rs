@@ -1,0 +1,186 @@
+//! Copies a host's segments to an archive directory before they expire (docs/reference/record.md).
+//!
+//! Each record has its own directory there, with the layout of a data directory. The writer knows nothing of this, so a
+//! slow or failed archive costs the record nothing.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use crate::archive::list_earlier_records;
+use crate::block::decode_chunk;
+use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
+use crate::manifest::get_manifest_paths;
+use crate::segments::{BlockReader, Segment};
+use crate::{CommandState, Event, FORMAT_VERSION, RecordError, decode_entry, get_record_directory};
+
+/// In a record directory: holds the name of its directory in the archive.
+pub(crate) const NAME_FILE: &str = "archive-name";
+
+pub struct RecordMirror {
+    pub data_directory: PathBuf,
+    pub archive_directory: PathBuf,
+    /// Begins the name of each directory of this host, so that hosts can share an archive directory.
+    pub name_prefix: String,
+    pub max_bytes: Option<u64>,
+}
+
+fn get_size_bytes(path: &Path) -> u64 {
+    fs::metadata(path).map_or(0, |metadata| metadata.len())
+}
+
+/// Appends what `target` lacks. A segment only grows.
+fn copy_tail(source: &Path, target: &Path) -> io::Result<()> {
+    let copied_bytes = get_size_bytes(target);
+    if copied_bytes < get_size_bytes(source) {
+        let (mut source, mut target) = (File::open(source)?, File::options().append(true).create(true).open(target)?);
+        source.seek(SeekFrom::Start(copied_bytes))?;
+        io::copy(&mut source, &mut target)?;
+        target.sync_data()?;
+    }
+    Ok(())
+}
+
+fn is_incident(event: &Event) -> bool {
+    match event {
+        Event::SafeState { entered, .. } | Event::SafeOutput { entered, .. } => *entered,
+        Event::Vote { inputs, .. } => inputs.reset,
+        Event::Reported { state, .. } => {
+            matches!(state, CommandState::Lost | CommandState::Unknown | CommandState::Failed)
+        }
+        Event::LawFailed { .. } | Event::Excluded { .. } | Event::EffectFailed { .. } => true,
+        _ => false,
+    }
+}
+
+/// What can't be read may be an incident, and counts as one.
+fn has_incident(path: &Path) -> bool {
+    let mut blocks = BlockReader::new([Segment { path: path.to_owned(), part: 0, number: 0 }].into());
+    while let Some(block) = blocks.next() {
+        let Some(body) = blocks.read_body(&block).filter(|_| block.version == FORMAT_VERSION) else {
+            return true;
+        };
+        let mut chunks = &body[..];
+        while let Some((_, mut entries)) = decode_chunk(&mut chunks) {
+            if std::iter::from_fn(|| decode_entry(&mut entries)).any(|(_, event)| is_incident(&event)) {
+                return true;
+            }
+        }
+    }
+    !blocks.errors.is_empty()
+}
+
+impl RecordMirror {
+    /// Copies each segment that is complete, and with `is_final` all. Then it applies `max_bytes`. Returns how many segments
+    /// have expired before they were copied.
+    pub fn copy_segments(&self, is_final: bool) -> Result<u64, RecordError> {
+        let earlier = list_earlier_records(&self.data_directory)?.into_iter().map(|(_, directory)| (directory, true));
+        let mut sources = Vec::from_iter(earlier.chain([(self.data_directory.clone(), is_final)]));
+        sources.retain(|(source, _)| get_manifest_paths(source).iter().any(|path| path.exists()));
+        let (mut missed_count, mut result) = (0, Ok(()));
+        let mut targets = Vec::new();
+        for (source, is_complete) in sources {
+            let target = self.find_target(&source)?;
+            result = result.and(copy_record(&source, &target, is_complete).map(|count| missed_count += count));
+            targets.push((target, source));
+        }
+        // A full archive disk needs the deletions most.
+        self.max_bytes.map_or(Ok(()), |max_bytes| self.delete_oldest_segments(max_bytes, &targets))?;
+        result.map(|()| missed_count)
+    }
+
+    fn find_target(&self, source: &Path) -> Result<PathBuf, RecordError> {
+        let path = get_record_directory(source).join(NAME_FILE);
+        let name = match fs::read_to_string(&path) {
+            Ok(name) if name.starts_with(&self.name_prefix) => name,
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(RecordError::from_io(&path)(error)),
+            _ => {
+                let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+                let name = format!("{}{unix_us}", self.name_prefix);
+                fs::write(&path, &name).map_err(RecordError::from_io(&path))?;
+                name
+            }
+        };
+        Ok(self.archive_directory.join(name))
+    }
+
+    /// Deletes only segments that have expired in their source. It keeps each incident, and the segment before it.
+    fn delete_oldest_segments(&self, max_bytes: u64, targets: &[(PathBuf, PathBuf)]) -> Result<(), RecordError> {
+        let (mut size_bytes, mut candidates) = (0, Vec::new());
+        let entries = fs::read_dir(&self.archive_directory).map_err(RecordError::from_io(&self.archive_directory))?;
+        for entry in
+            entries.flatten().filter(|entry| entry.file_name().to_string_lossy().starts_with(&self.name_prefix))
+        {
+            let source = targets.iter().find(|(target, _)| *target == entry.path()).map(|(_, source)| source);
+            for aircraft in list_recorded_aircraft(&entry.path())? {
+                let series = SeriesDirectory::new(&entry.path(), aircraft);
+                let kept_numbers = series.list_files(SeriesFile::Incident)?;
+                for number in series.list_files(SeriesFile::Segment)? {
+                    let Ok(metadata) = fs::metadata(series.get_path(SeriesFile::Segment, number)) else { continue };
+                    size_bytes += metadata.len();
+                    let is_in_source = |source: &PathBuf| {
+                        SeriesDirectory::new(source, aircraft).get_path(SeriesFile::Segment, number).exists()
+                    };
+                    if kept_numbers.binary_search(&number).is_err() && !source.is_some_and(is_in_source) {
+                        candidates.push((metadata.modified().ok(), number, metadata.len(), series.clone()));
+                    }
+                }
+            }
+        }
+        candidates.sort_by_key(|&(time, number, ..)| (time, number));
+        for (_, number, segment_bytes, series) in candidates {
+            if size_bytes <= max_bytes {
+                break;
+            }
+            let paths = [number, number + 1].map(|number| series.get_path(SeriesFile::Segment, number));
+            let is_kept = paths.iter().any(|path| path.exists() && has_incident(path));
+            let result = if is_kept {
+                File::create(series.get_path(SeriesFile::Incident, number)).map(drop)
+            } else {
+                size_bytes -= segment_bytes;
+                fs::remove_file(&paths[0]).and_then(|()| mark_as_expired(&series, number))
+            };
+            result.map_err(RecordError::from_io(&paths[0]))?;
+        }
+        Ok(())
+    }
+}
+
+/// The highest marker explains every gap below it.
+fn mark_as_expired(series: &SeriesDirectory, number: u64) -> io::Result<()> {
+    let previous = series.list_files(SeriesFile::Expired).unwrap_or_default().pop();
+    if previous < Some(number) {
+        File::create(series.get_path(SeriesFile::Expired, number))?;
+        previous.map_or(Ok(()), |previous| fs::remove_file(series.get_path(SeriesFile::Expired, previous)))?;
+    }
+    Ok(())
+}
+
+/// Returns how many segments have expired in `source` since the last one that `target` has.
+fn copy_record(source: &Path, target: &Path, is_complete: bool) -> Result<u64, RecordError> {
+    let (record_directory, mut missed_count) = (get_record_directory(target), 0);
+    fs::create_dir_all(&record_directory).map_err(RecordError::from_io(&record_directory))?;
+    for aircraft in list_recorded_aircraft(source)? {
+        let [from, to] = [source, target].map(|directory| SeriesDirectory::new(directory, aircraft));
+        fs::create_dir_all(&to.0).map_err(RecordError::from_io(&to.0))?;
+        let mut numbers = from.list_files(SeriesFile::Segment)?;
+        numbers.truncate(numbers.len().saturating_sub(usize::from(!is_complete)));
+        let next_number = to.find_next_session();
+        if let Some(expired) = from.list_files(SeriesFile::Expired)?.pop().filter(|&number| number >= next_number) {
+            missed_count += expired + 1 - next_number;
+            mark_as_expired(&to, expired).map_err(RecordError::from_io(&to.0))?;
+        }
+        for number in numbers {
+            let [from_path, to_path] = [&from, &to].map(|series| series.get_path(SeriesFile::Segment, number));
+            copy_tail(&from_path, &to_path).map_err(RecordError::from_io(&to_path))?;
+        }
+    }
+    for (from_path, to_path) in get_manifest_paths(source).into_iter().zip(get_manifest_paths(target)) {
+        if let Some(bytes) = fs::read(from_path).ok().filter(|bytes| fs::read(&to_path).ok().as_ref() != Some(bytes)) {
+            let result = fs::write(&to_path, bytes).and_then(|()| File::open(&to_path)?.sync_data());
+            result.map_err(RecordError::from_io(&to_path))?;
+        }
+    }
+    Ok(missed_count)
+}

@@ -1,0 +1,3 @@
+fn main() {
+    gerrow_link::configure_linker();
+}

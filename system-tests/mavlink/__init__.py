@@ -1,0 +1,1 @@
+"""MAVLink clients against replicas, gaps and upgrades. One gateway's tests are in integrations/mavlink."""

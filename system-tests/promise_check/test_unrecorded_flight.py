@@ -1,0 +1,214 @@
+"""Corrupts what the clients and the physics saw of a real flight, to show that each clause can fail."""
+
+import os
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from promise_check import live
+from promise_check.airframe import SAFE_OUTPUT
+from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary, read_views
+from promise_check.flight import END_OF_TIME_NS, SECOND_NS, Fault, Flight
+from promise_check.gaps import GapHistory
+from promise_check.physics import PhysicsRequest, read_physics_log
+from promise_check.setpoints import is_slewing_to
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("promise-check") / "no-faults"
+    plan = Plan(replace(live.FIVE_MACHINES, aircraft_count=1), min_fault_count=0, min_id_count=150, commands_per_s=15)
+    fly_fleet(os.environ["GERROW_BINARY"], directory, plan, seed="0")
+    return directory
+
+
+@pytest.fixture
+def evidence(directory):
+    summary = read_summary(directory)
+    return SimpleNamespace(
+        exchanges=read_exchanges(directory, 0),
+        physics=read_physics_log(directory, 0),
+        views=read_views(directory),
+        faults=summary.faults,
+        readings=summary.gap_readings,
+    )
+
+
+def list_violated_clauses(evidence):
+    flight, gaps = Flight(0, [], evidence.faults, gateway_count=3), GapHistory(evidence.readings, is_overlapping=False)
+    violations = live.check_unrecorded_flight(flight, evidence.exchanges, evidence.physics, gaps, evidence.views)
+    return {violation.clause for violation in violations if not violation.depends_on_timing}
+
+
+def repeat_last_exchange(evidence, reply_fields=None, **fields):
+    """Appends a changed copy of the last submission of the first command with an effect."""
+    last = [e for e in evidence.exchanges if e.command_id == evidence.physics.effects[0]["id"]][-1]
+    times = {"start_ns": last.end_ns + 1, "end_ns": last.end_ns + 2}
+    evidence.exchanges.append(replace(last, reply=last.reply | (reply_fields or {}), **times | fields))
+
+
+def hold_controls(evidence, controls):
+    evidence.physics.requests[200:400] = [replace(r, controls=controls) for r in evidence.physics.requests[200:400]]
+
+
+def repeat_effect(evidence):
+    evidence.physics.effects.append(evidence.physics.effects[0])
+
+
+def drop_effect(evidence):
+    del evidence.physics.effects[0]
+
+
+def swap_effects(evidence):
+    first, second = evidence.physics.effects[:2]
+    first["time_ns"], second["time_ns"] = second["time_ns"], first["time_ns"]
+
+
+def report_setpoints_late(evidence):
+    for reply in (exchange.reply for exchange in evidence.exchanges):
+        if reply.get("value") and reply["executed_frame"]:
+            reply["executed_frame"] = reply["bound_frame"] = reply["bound_frame"] + 100
+
+
+def fly_uncommanded_heading(evidence):
+    hold_controls(evidence, [0.1, 0.9, 0.5])
+
+
+def fly_headings_late(evidence):
+    evidence.physics.requests = [replace(r, time_ns=r.time_ns + SECOND_NS) for r in evidence.physics.requests]
+
+
+def hold_safe_output(evidence):
+    hold_controls(evidence, SAFE_OUTPUT)
+
+
+def reverse_issue_times(evidence):
+    for body in (exchange.body for exchange in evidence.exchanges if "issued_at_ms" in (exchange.body or {})):
+        body["issued_at_ms"] *= -1
+
+
+def show_older_version(evidence):
+    repeat_last_exchange(evidence, {"event_id": 0})
+
+
+def drop_stages(evidence):
+    repeat_last_exchange(evidence, {"stages": []})
+
+
+def change_operator(evidence):
+    repeat_last_exchange(evidence, {"operator": None})
+
+
+def limit_retry(evidence):
+    repeat_last_exchange(evidence, status=429)
+
+
+def cancel_after_execution(evidence):
+    repeat_last_exchange(evidence, method="DELETE", body=None)
+
+
+def change_prefix(evidence):
+    evidence.readings.append(replace(evidence.readings[-1], id_prefix="another"))
+
+
+def drop_row_of_one_replica(evidence):
+    del evidence.views.final_states[1]["commands"][0]
+
+
+def drop_row_of_every_replica(evidence):
+    for state in evidence.views.final_states:
+        del state["commands"][0]
+
+
+def restart_counts(evidence):
+    for state in evidence.views.final_states:
+        last_event_id = max(row["event_id"] for row in state["commands"])
+        state["metrics"] = dict.fromkeys(state["metrics"], 0)
+        state["metrics"]["command_counts_start_time_seconds"] = last_event_id / 1e6 + 1
+
+
+def reverse_pages(evidence):
+    for scan in evidence.views.scans:
+        scan["commands"].reverse()
+
+
+def drop_row_of_pages(evidence):
+    for scan in evidence.views.scans:
+        del scan["commands"][1:2]
+
+
+def drop_streamed_command(evidence):
+    command_id, items = evidence.physics.effects[0]["id"], evidence.views.streams[0]
+    items[:] = [item for item in items if item["data"].get("id") != command_id]
+
+
+def repeat_streamed_command(evidence):
+    items = evidence.views.streams[0]
+    items.append([item for item in items if item["event"] == "command"][-1])
+
+
+def show_initial_setpoints(evidence):
+    evidence.views.statuses[-1]["status"]["setpoints"]["airspeed_m_s"] = 150
+
+
+def drop_alert(evidence):
+    evidence.views.statuses[0]["status"]["unacknowledged_alert"] = {"time_unix_us": END_OF_TIME_NS}
+
+
+def keep_acknowledged_alert(evidence):
+    evidence.views.statuses[-1]["status"]["unacknowledged_alert"] = {"time_unix_us": 1}
+    evidence.views.acknowledgements.append(
+        {"aircraft": 0, "time_unix_us": 1, "status": 200, "start_ns": 0, "end_ns": 0}
+    )
+
+
+def answer_in_isolation(evidence):
+    evidence.faults.append(Fault(0, "gateway", "partition", "total", 0, END_OF_TIME_NS))
+
+
+def restart_without_event(evidence):
+    evidence.faults.append(Fault(0, "sensor:1", "kill", "keep", 0, 0))
+
+
+CORRUPTIONS = {
+    "P2.once": [repeat_effect],
+    "P2.setpoint": [fly_uncommanded_heading, fly_headings_late],
+    "P3.window": [drop_effect],
+    "P3.order": [swap_effects, report_setpoints_late],
+    "P3.issue_order": [reverse_issue_times],
+    "api.durability": [show_older_version, drop_stages, change_operator],
+    "api.idempotence": [limit_retry],
+    "api.cancellation": [cancel_after_execution],
+    "api.gap": [change_prefix],
+    "api.history": [drop_row_of_one_replica, drop_row_of_every_replica],
+    "api.metrics": [drop_row_of_every_replica, restart_counts],
+    "api.pages": [reverse_pages, drop_row_of_pages],
+    "api.stream": [drop_streamed_command, repeat_streamed_command],
+    "api.status": [show_initial_setpoints, hold_safe_output, answer_in_isolation],
+    "api.alert": [drop_alert, keep_acknowledged_alert],
+    "api.events": [hold_safe_output, restart_without_event],
+}
+
+
+def test_flight_without_faults_violates_no_clause(evidence):
+    assert list_violated_clauses(evidence) == set()
+
+
+@pytest.mark.parametrize(("clause", "corrupt"), [(key, item) for key, items in CORRUPTIONS.items() for item in items])
+def test_corruption_violates_its_clause(evidence, clause, corrupt):
+    corrupt(evidence)
+    assert clause in list_violated_clauses(evidence)
+
+
+@pytest.mark.parametrize(
+    ("ailerons", "headings_deg", "expected"),
+    [
+        ([0.28, 0.24, 0.20, 0.24, 0.28, 0.28], [85.5, 93.75], True),
+        ([0.28, 0.24, 0.20, 0.24, 0.28, 0.28], [85.5], False),
+        ([0.24, 0.24, 0.24], [85.5, 93.75], False),
+        ([0.20, 0.24, 0.243], [85.5, 93.75], False),
+    ],
+)
+def test_only_an_aileron_at_its_rate_limit_towards_a_heading_is_slewing(ailerons, headings_deg, expected):
+    assert is_slewing_to([PhysicsRequest(0, [0, aileron, 0]) for aileron in ailerons], headings_deg) == expected
