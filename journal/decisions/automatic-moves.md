@@ -71,7 +71,7 @@ The runs with moves used a slightly earlier build with these constants. 16 aircr
 
 ## Exact rules and limits
 
-- **`slow`.** Its lateness exceeds twice the median host's by 0.6 ms, and at least two aircraft saw four separate stalls in 5 s. At most one host in eight is slow at once. — Sensors, channels, controllers and lanes
+- **`slow`.** Its lateness exceeds twice the median host's by 0.6 ms, and at least two aircraft saw four separate stalls in 5 s, or in its last eight probe times ([bug 900](../bugs/900-slow-host-is-never-found.md)). At most one host in eight is slow at once. — Sensors, channels, controllers and lanes
 - **`dead`.** For 3 s the gateway has shown all its processes as silent, though it hears their aircraft. That is about 6 s after a crash. A host that this leader has never heard gets 30 s. — The same, the discrete actuators, and the devices' replicas
 - The target is the least loaded `normal` host that has no sensor, computer or lane of that aircraft, and is at most half as late as a slow source. A host takes nothing from a slow one once it has 1.1 times the mean number of processes, and nothing from a dead one above 1.3 times. So a slow host may keep some of its processes.
 

@@ -1,6 +1,6 @@
 //! Each host's lateness, from the samples of all its aircraft.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use gerrow_configuration::Configuration;
 use gerrow_protocol::lateness::LatenessSample;
@@ -14,6 +14,9 @@ const MIN_WEIGHT: f64 = 10.0;
 /// Late samples that are closer together may be of one stall.
 const INCIDENT_GAP_NS: i64 = SECOND_NS / 2;
 const MIN_INCIDENT_COUNT: usize = 4;
+/// An incident also counts until the host has been probed at this many separate times. In a small fleet those can be 2 s apart,
+/// so [`DECAY_TIME_NS`] alone has no room for [`MIN_INCIDENT_COUNT`].
+const MIN_PROBE_TIME_COUNT: usize = 2 * MIN_INCIDENT_COUNT;
 const MIN_AIRCRAFT_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Default)]
@@ -26,6 +29,8 @@ struct WeightedSum {
 struct HostSamples {
     /// By the host index of the lane that measured.
     by_observer: BTreeMap<usize, WeightedSum>,
+    /// The last [`MIN_PROBE_TIME_COUNT`] times of samples that are at least [`INCIDENT_GAP_NS`] apart.
+    probe_times_ns: VecDeque<i64>,
     incident_times_ns: Vec<i64>,
     /// By aircraft, the time of its last late sample.
     late_aircraft: BTreeMap<u32, i64>,
@@ -54,8 +59,10 @@ impl LatenessTable {
                 *sum = WeightedSum { weight: sum.weight * factor, total_ms: sum.total_ms * factor };
                 sum.weight > 0.01
             });
-            host.incident_times_ns.retain(|time_ns| now_ns - time_ns < DECAY_TIME_NS);
-            host.late_aircraft.retain(|_, time_ns| now_ns - *time_ns < DECAY_TIME_NS);
+            let first_probe_ns = host.probe_times_ns.front().filter(|_| !host.by_observer.is_empty()).copied();
+            let start_ns = first_probe_ns.unwrap_or(now_ns).min(now_ns - DECAY_TIME_NS);
+            host.incident_times_ns.retain(|&time_ns| time_ns >= start_ns);
+            host.late_aircraft.retain(|_, time_ns| *time_ns >= start_ns);
         }
     }
 
@@ -73,6 +80,10 @@ impl LatenessTable {
             let host = self.hosts.entry(host_index).or_default();
             let sum = host.by_observer.entry(observer_index).or_default();
             *sum = WeightedSum { weight: sum.weight + 1.0, total_ms: sum.total_ms + f64::from(lateness_ms) };
+            if host.probe_times_ns.back().is_none_or(|time_ns| now_ns - time_ns >= INCIDENT_GAP_NS) {
+                host.probe_times_ns.push_back(now_ns);
+                host.probe_times_ns.drain(..host.probe_times_ns.len().saturating_sub(MIN_PROBE_TIME_COUNT));
+            }
             if lateness_ms > 0 {
                 host.late_aircraft.insert(current.aircraft, now_ns);
                 if host.incident_times_ns.last().is_none_or(|time_ns| now_ns - time_ns >= INCIDENT_GAP_NS) {

@@ -32,14 +32,26 @@ impl FleetView for SampledView<'_> {
 
 /// A round trip to host `slow_index` is 10 ms late. Host `dead_index` stops after 1 s.
 fn run_balancer(aircraft_count: u32, slow_index: Option<usize>, dead_index: Option<usize>) -> World {
-    let (mut world, mut balancer) = (World::new(aircraft_count, HOST_COUNT), Balancer::default());
     let subjects = [Process::LANES, [Process::CARGO, Process::ENGINE, Process::FUEL]].concat();
+    let select_probe = |tick_index: u64, _, lane_index| {
+        (tick_index / 10, subjects[((tick_index / 10) as usize + lane_index) % subjects.len()])
+    };
+    run_world(World::new(aircraft_count, HOST_COUNT), slow_index, dead_index, select_probe)
+}
+
+/// `select_probe` maps a tick index, an aircraft and a lane index to the counter and the subject of that lane's sample.
+fn run_world(
+    mut world: World,
+    slow_index: Option<usize>,
+    dead_index: Option<usize>,
+    select_probe: impl Fn(u64, u32, usize) -> (u64, Process),
+) -> World {
+    let mut balancer = Balancer::default();
     for tick_index in 0..TICK_COUNT {
         world.hosts.down.extend(dead_index.filter(|_| tick_index >= 50));
-        let counter = tick_index / 10;
         let samples = world.coordinator.get_configurations().values().map(|current| {
             [0, 1, 2].map(|lane_index| {
-                let subject = subjects[(counter as usize + lane_index) % subjects.len()];
+                let (counter, subject) = select_probe(tick_index, current.aircraft, lane_index);
                 let lateness_ms = if Some(current.get_slot(subject).host_index) == slow_index { 10 } else { 0 };
                 Some(LatenessSample { counter, subject, lateness_ms })
             })
@@ -64,6 +76,20 @@ fn slow_host_of_a_small_fleet_keeps_only_discrete_actuators() {
             let remaining = select_remaining(&run_balancer(aircraft_count, Some(slow_index), None), slow_index);
             assert!(!remaining.has_any(frame_path), "{aircraft_count} aircraft, host {slow_index}: {remaining:?}");
         }
+    }
+}
+
+/// The lanes' heartbeat counters have arbitrary offsets, so all six lanes can probe a host together, once in 2 s.
+#[test]
+fn slow_host_is_found_at_every_offset_between_the_probes() {
+    for counter_offset in 0..5 {
+        let select_probe = |tick_index: u64, aircraft, lane_index: usize| {
+            let counter = tick_index / 20 + u64::from(aircraft) * counter_offset;
+            let [next, previous] = [1, 2].map(|offset| Process::LANES[(lane_index + offset) % 3]);
+            (counter, [next, previous, Process::CARGO, Process::ENGINE, Process::FUEL][counter as usize % 5])
+        };
+        let remaining = select_remaining(&run_world(World::new(2, 10), Some(1), None, select_probe), 1);
+        assert_eq!(remaining, ProcessSet::from(Process::CARGO) | Process::ENGINE, "counter_offset {counter_offset}");
     }
 }
 
