@@ -273,6 +273,10 @@ impl Supervisor {
                 Err(error) => _ = failures.insert(id.aircraft, format!("cannot start {id}: {error:#}")),
             }
         }
+        ready
+            .iter()
+            .filter(|id| id.process.is_onboard())
+            .for_each(|id| changes.gossip.announce_configuration(id.aircraft));
         if !ready.is_empty()
             && let Err(error) = self.spawn_processes(&ready)
         {

@@ -29,15 +29,25 @@ pub struct Contacts {
 #[derive(Default)]
 pub struct Gossip {
     contacts: Arc<Mutex<BTreeMap<u32, Contacts>>>,
-    stop_sender: Option<Sender<()>>,
+    /// Of the aircraft to compare at once.
+    announcements: Option<Sender<u32>>,
 }
 
 impl Gossip {
     pub fn start_thread(&mut self, store: Arc<ConfigurationStore>) -> io::Result<()> {
-        let (contacts, (stop_sender, stop)) = (self.contacts.clone(), mpsc::channel());
-        thread::Builder::new().name("gossip".into()).spawn(move || run_rounds(&store, &contacts, &stop))?;
-        self.stop_sender = Some(stop_sender);
+        let (contacts, (sender, announcements)) = (self.contacts.clone(), mpsc::channel());
+        // The next round repeats a failed exchange.
+        let exchange = move |address, aircraft: &_| _ = exchange_configurations(&store, address, aircraft);
+        let run_thread = move || run_rounds(&contacts, &announcements, EXCHANGE_INTERVAL, exchange);
+        thread::Builder::new().name("gossip".into()).spawn(run_thread)?;
+        self.announcements = Some(sender);
         Ok(())
+    }
+
+    /// Gives the aircraft's other hosts its configuration at once. A process in a new slot is heard only by hosts that have
+    /// that, and the gateway can fail before it has reached them.
+    pub fn announce_configuration(&self, aircraft: u32) {
+        self.announcements.iter().for_each(|sender| _ = sender.send(aircraft));
     }
 
     /// Returns the status ports of the aircraft's other hosts, those on this side of the ground link first.
@@ -59,25 +69,49 @@ impl Gossip {
     }
 }
 
-fn run_rounds(store: &Arc<ConfigurationStore>, contacts: &Mutex<BTreeMap<u32, Contacts>>, stop: &Receiver<()>) {
-    let is_stopped_within = |timeout| stop.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected);
-    for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
-        let mut aircraft_by_address: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        for (&aircraft, Contacts { near, far }) in contacts.lock().expect("no holder panics").iter() {
-            for &address in near.iter().chain(far.iter().filter(|_| is_first)) {
-                aircraft_by_address.entry(address).or_default().insert(aircraft);
-            }
+/// Returns, in random order, each address that `select_addresses` yields, with the aircraft for which it does.
+fn plan_round(
+    contacts: &Mutex<BTreeMap<u32, Contacts>>,
+    select_addresses: impl Fn(u32, &Contacts) -> Vec<SocketAddrV4>,
+) -> Vec<(SocketAddrV4, BTreeSet<u32>)> {
+    let mut aircraft_by_address: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for (&aircraft, contacts) in contacts.lock().expect("no holder panics").iter() {
+        for address in select_addresses(aircraft, contacts) {
+            aircraft_by_address.entry(address).or_default().insert(aircraft);
         }
-        let mut round = Vec::from_iter(aircraft_by_address);
-        round.shuffle(&mut rand::rng());
+    }
+    let mut round = Vec::from_iter(aircraft_by_address);
+    round.shuffle(&mut rand::rng());
+    round
+}
+
+/// Runs until `announcements` disconnects.
+fn run_rounds(
+    contacts: &Mutex<BTreeMap<u32, Contacts>>,
+    announcements: &Receiver<u32>,
+    interval: Duration,
+    exchange: impl Fn(SocketAddrV4, &BTreeSet<u32>),
+) {
+    let is_stopped_within = |timeout| {
+        let result = announcements.recv_timeout(timeout);
+        let announced = BTreeSet::from_iter(result.into_iter().chain(announcements.try_iter()));
+        let select_announced = |aircraft, Contacts { near, .. }: &Contacts| {
+            if announced.contains(&aircraft) { near.clone() } else { Vec::new() }
+        };
+        plan_round(contacts, select_announced).iter().for_each(|(address, aircraft)| exchange(*address, aircraft));
+        result == Err(RecvTimeoutError::Disconnected)
+    };
+    for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
+        let round = plan_round(contacts, |_, Contacts { near, far }| {
+            near.iter().chain(far.iter().filter(|_| is_first)).copied().collect()
+        });
         for (address, aircraft) in &round {
-            // The next round tries again.
-            let _ = exchange_configurations(store, *address, aircraft);
-            if is_stopped_within(if is_first { Duration::ZERO } else { EXCHANGE_INTERVAL }) {
+            exchange(*address, aircraft);
+            if is_stopped_within(if is_first { Duration::ZERO } else { interval }) {
                 return;
             }
         }
-        if round.is_empty() && is_stopped_within(EXCHANGE_INTERVAL) {
+        if round.is_empty() && is_stopped_within(interval) {
             return;
         }
     }
@@ -103,4 +137,33 @@ fn exchange_configurations(
         send_request(HostRequest { configurations, ..HostRequest::default() })?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    #[test]
+    fn p5_announcement_reaches_every_near_host_before_the_next_periodic_exchange() {
+        let list_addresses =
+            |ports: &[u16]| Vec::from_iter(ports.iter().map(|&port| SocketAddrV4::new(Ipv4Addr::LOCALHOST, port)));
+        let contacts = Mutex::new(BTreeMap::from([
+            (0, Contacts { near: list_addresses(&[1, 2, 3]), far: list_addresses(&[9]) }),
+            (1, Contacts { near: list_addresses(&[3, 4]), far: list_addresses(&[9]) }),
+        ]));
+        let ((sender, announcements), exchanges) = (mpsc::channel(), RefCell::new(Vec::new()));
+        sender.send(0).unwrap();
+        drop(sender);
+        run_rounds(&contacts, &announcements, Duration::MAX, |address, aircraft| {
+            exchanges.borrow_mut().push((address.port(), Vec::from_iter(aircraft.iter().copied())))
+        });
+        let mut exchanges = exchanges.into_inner();
+        // One periodic exchange comes before the announced ones, and one after them.
+        assert_eq!(exchanges.len(), 5);
+        exchanges[1..4].sort();
+        assert_eq!(exchanges[1..4], [(1, vec![0]), (2, vec![0]), (3, vec![0])]);
+    }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_api::changes::ChangeState;
 use gerrow_changes::{Action, Balancer, Change, Coordinator, FleetView, Records, Settings, Submission};
-use gerrow_configuration::{AircraftReport, HostIdentity};
+use gerrow_configuration::{AircraftReport, Configuration, HostIdentity};
 use gerrow_protocol::lateness::LatenessSample;
 use gerrow_record::Process;
 
@@ -47,15 +47,17 @@ pub(super) struct Ground<'a> {
     journal: Records,
     /// By host index and aircraft.
     installed_versions: BTreeMap<(usize, u32), u64>,
+    /// What each of these hosts gives the aircraft's other hosts at the next rendezvous, since it has started a process.
+    announcements: Vec<(usize, Configuration)>,
     unsubmitted: VecDeque<(String, ScriptedChange)>,
     running_ids: Vec<String>,
 }
 
 impl<'a> Ground<'a> {
     pub fn new(simulation: &'a Simulation) -> Self {
-        let (journal, installed_versions, running_ids) = Default::default();
+        let (journal, installed_versions, announcements, running_ids) = Default::default();
         let unsubmitted = simulation.scenario.list_changes().into();
-        Self { simulation, leader: None, journal, installed_versions, unsubmitted, running_ids }
+        Self { simulation, leader: None, journal, installed_versions, announcements, unsubmitted, running_ids }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -97,6 +99,43 @@ impl<'a> Ground<'a> {
     }
 
     pub fn advance_changes(
+        &mut self,
+        now_ns: i64,
+        updates: &BTreeMap<u32, AircraftUpdate>,
+        outputs: &mut BTreeMap<u32, FleetUpdate>,
+    ) {
+        let announcements = std::mem::take(&mut self.announcements);
+        self.poll_leader(now_ns, updates, outputs);
+        for (sender_index, configuration) in announcements {
+            for &host_index in configuration.hosts.keys() {
+                if self.is_reachable(sender_index, now_ns) && self.is_reachable(host_index, now_ns) {
+                    self.deliver_configuration(host_index, configuration.clone(), outputs);
+                }
+            }
+        }
+    }
+
+    fn deliver_configuration(
+        &mut self,
+        host_index: usize,
+        configuration: Configuration,
+        outputs: &mut BTreeMap<u32, FleetUpdate>,
+    ) {
+        let version = self.installed_versions.entry((host_index, configuration.aircraft)).or_default();
+        if *version >= configuration.version {
+            return;
+        }
+        let previous_version = std::mem::replace(version, configuration.version);
+        let has_new_slot = configuration.iter_slots().any(|(process, slot)| {
+            process.is_onboard() && slot.host_index == host_index && slot.slot_version > previous_version
+        });
+        self.announcements.extend(has_new_slot.then(|| (host_index, configuration.clone())));
+        if let Some(output) = outputs.get_mut(&configuration.aircraft) {
+            output.installations.push((host_index, configuration));
+        }
+    }
+
+    fn poll_leader(
         &mut self,
         now_ns: i64,
         updates: &BTreeMap<u32, AircraftUpdate>,
@@ -174,13 +213,7 @@ impl<'a> Ground<'a> {
                 let delivered = configurations.iter().map(|configuration| configuration.aircraft);
                 leader.exchanges.push((host.index, known_versions.into_keys().chain(delivered).collect()));
                 for configuration in configurations {
-                    let version = self.installed_versions.entry((host.index, configuration.aircraft)).or_default();
-                    if *version < configuration.version {
-                        *version = configuration.version;
-                        if let Some(output) = outputs.get_mut(&configuration.aircraft) {
-                            output.installations.push((host.index, configuration));
-                        }
-                    }
+                    self.deliver_configuration(host.index, configuration, outputs);
                 }
             }
         }
