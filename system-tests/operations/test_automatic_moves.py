@@ -171,6 +171,7 @@ def starve_processes(pids: list[int]) -> Iterator[None]:
                 os.sched_setaffinity(pid, affinity)
 
 
+@pytest.mark.saturating
 def test_overloaded_hosts_suspend_the_last_aircraft_and_resume_them(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology(aircraft_count=8, onboard_count=6, ground_count=1))
     processes = {
