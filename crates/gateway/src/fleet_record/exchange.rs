@@ -13,6 +13,7 @@ use futures_util::future::select_ok;
 use gerrow_journal::replication::{Connection, GatewayService, MemberId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use super::store::REPLY_TIMEOUT;
 use super::{FleetRecord, RecordStore};
@@ -40,8 +41,9 @@ impl RecordStore {
             };
             Box::pin(async move { exchange.await.with_context(|| replica.get_host()) })
         });
-        let result = tokio::time::timeout(REPLY_TIMEOUT, select_ok(Vec::from_iter(exchanges))).await;
-        result.ok().with_context(|| format!("no replica has confirmed within {REPLY_TIMEOUT:?}"))?.map(drop)
+        let (group, deadline) = (self.gateway.get_group(), Instant::now() + REPLY_TIMEOUT);
+        let result = group.run_until_deadline(deadline, select_ok(Vec::from_iter(exchanges))).await;
+        result.with_context(|| format!("no replica has confirmed within {REPLY_TIMEOUT:?}"))?.map(drop)
     }
 
     pub(super) async fn serve_exchanges(self: Arc<Self>) {

@@ -32,6 +32,8 @@ struct Cache {
     record: FleetRecord,
     /// Includes those of `record`.
     revoked: BTreeSet<TokenHash>,
+    /// `record` has every change that this gateway had confirmed before this time.
+    current_time: Option<Instant>,
 }
 
 pub struct RecordStore {
@@ -57,7 +59,7 @@ impl RecordStore {
         Self {
             gateway,
             aircraft_count,
-            cache: Mutex::new(Cache { revoked: &stored | &record.operators.revoked, record }),
+            cache: Mutex::new(Cache { revoked: &stored | &record.operators.revoked, record, current_time: None }),
             shared_refresh: SharedRefresh::default(),
             start: SetOnce::new(),
             revocation_path,
@@ -71,7 +73,7 @@ impl RecordStore {
 
     /// Returns the cached entries of the token with `hash`.
     pub fn list_entries(&self, hash: TokenHash) -> Vec<OperatorEntry> {
-        let Cache { record, revoked } = &*self.lock_cache();
+        let Cache { record, revoked, .. } = &*self.lock_cache();
         let is_valid = |entry: &&OperatorEntry| entry.token_hash == hash && !revoked.contains(&hash);
         record.operators.entries.iter().filter(is_valid).cloned().collect()
     }
@@ -97,23 +99,32 @@ impl RecordStore {
             // Each change of a single gateway passes through this cache.
             if group.is_replicated() { self.refresh_cache(time).await } else { Ok(()) }
         };
+        let deadline = Instant::now() + REPLY_TIMEOUT;
         tokio::select! {
             biased;
-            result = timeout(REPLY_TIMEOUT, refresh) => result.map_err(|_| describe_refresh_timeout())?,
+            result = group.run_until_deadline(deadline, refresh) => result.ok_or_else(describe_refresh_timeout)?,
             outage = group.wait_for_outage() => Err(outage),
         }
     }
 
     async fn refresh_cache(self: &Arc<Self>, time: Instant) -> Result<(), ApiError> {
-        let store = self.clone();
+        if self.lock_cache().current_time > Some(time) {
+            return Ok(());
+        }
+        // Only the local read is shared, since a barrier that waited for an earlier one would cost a second round trip.
+        let (store, barrier_time) = (self.clone(), Instant::now());
+        self.gateway.get_group().wait_until_current().await?;
         let refresh = async move {
-            let read = timeout(REPLY_TIMEOUT, store.gateway.get_value::<FleetRecord>(FLEET_RECORD_KEY));
+            let read = timeout(REPLY_TIMEOUT, store.gateway.get_local_value::<FleetRecord>(FLEET_RECORD_KEY));
             let record = read.await.map_err(|_| describe_refresh_timeout())??.unwrap_or_default();
             store.add_revocations(&record.operators.revoked);
             store.lock_cache().record = record;
             Ok(())
         };
-        self.shared_refresh.wait_for_refresh(time, refresh).await
+        self.shared_refresh.wait_for_refresh(Instant::now(), refresh).await?;
+        let mut cache = self.lock_cache();
+        cache.current_time = cache.current_time.max(Some(barrier_time));
+        Ok(())
     }
 
     /// Returns the record with every change that this gateway has committed.
@@ -184,7 +195,8 @@ impl RecordStore {
 }
 
 fn describe_refresh_timeout() -> ApiError {
-    ApiError::Unavailable(format!(
-        "this replica of the gateway did not catch up within {REPLY_TIMEOUT:?}, so it can't check tokens; use another"
-    ))
+    ApiError::Unavailable(
+        "this replica of the gateway timed out reading the current operators, so it can't check tokens; use another"
+            .into(),
+    )
 }

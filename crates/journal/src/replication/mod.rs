@@ -39,7 +39,7 @@ use storage::{READ_ONLY_TERM, StorageThread};
 pub use telemetry::TelemetryRequest;
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 use transport::Transport;
 #[cfg(any(test, feature = "test-support"))]
 pub use wall_clock::set_correction_ns;
@@ -87,6 +87,8 @@ pub struct GroupView {
     awaited_peers: Vec<usize>,
     /// False after a start, while this machine's wall clock may still be corrected by the peers'.
     has_common_clock: bool,
+    /// What the round trip to the peers adds to each timeout. It is zero on a local network.
+    timeout_extension: Duration,
 }
 
 impl GroupView {
@@ -179,6 +181,7 @@ pub fn start_replica(
         boots: Vec::new(),
         awaited_peers: Vec::new(),
         has_common_clock: replica_count == 1,
+        timeout_extension: Duration::ZERO,
     });
     let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
     let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
@@ -283,6 +286,21 @@ impl Group {
         self.events.send_event(Event::Relay { receiver, relay });
     }
 
+    /// Returns `None` if `future` is pending at `deadline`, which is extended by what the current round trip requires.
+    pub async fn run_until_deadline<T>(&self, deadline: Instant, future: impl Future<Output = T>) -> Option<T> {
+        let extend_deadline = || deadline + self.view.borrow().timeout_extension;
+        let expiry = async {
+            while Instant::now() < extend_deadline() {
+                sleep_until(extend_deadline()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = expiry => None,
+        }
+    }
+
     /// Waits until the local journal holds every change that any replica has shown.
     pub async fn wait_until_current(&self) -> Result<(), ApiError> {
         self.wait_for_leader().await?;
@@ -292,7 +310,8 @@ impl Group {
         }
         let (reply, confirmation) = oneshot::channel();
         self.events.send_event(Event::Read(reply));
-        timeout(LEADER_TIMEOUT, confirmation).await.ok().and_then(Result::ok).ok_or_else(|| self.describe_outage())
+        let result = self.run_until_deadline(Instant::now() + LEADER_TIMEOUT, confirmation).await;
+        result.and_then(Result::ok).ok_or_else(|| self.describe_outage())
     }
 
     /// Has the leader's driver perform `operation`, and repeats it at each new leader.
@@ -338,8 +357,8 @@ impl Group {
                 leader = self.wait_for_leader().await.map_err(ApiError::report_unknown_result)?;
             }
         };
-        let result = timeout(CALL_TIMEOUT, call).await;
-        result.unwrap_or_else(|_| {
+        let result = self.run_until_deadline(Instant::now() + CALL_TIMEOUT, call).await;
+        result.unwrap_or_else(|| {
             Err(ApiError::report_unknown_result(format!("the journal did not commit within {CALL_TIMEOUT:?}")))
         })
     }
@@ -369,8 +388,8 @@ impl Group {
     pub async fn wait_for_leader(&self) -> Result<Leader, ApiError> {
         let mut view = self.view.clone();
         let deadline = view.borrow().change_time + LEADER_TIMEOUT;
-        let result = timeout_at(deadline, view.wait_for(|view| view.leader.is_some())).await;
-        result.ok().and_then(|view| view.ok()?.leader).ok_or_else(|| self.describe_outage())
+        let election = async { view.wait_for(|view| view.leader.is_some()).await.ok()?.leader };
+        self.run_until_deadline(deadline, election).await.flatten().ok_or_else(|| self.describe_outage())
     }
 
     fn describe_outage(&self) -> ApiError {
@@ -385,8 +404,10 @@ impl Group {
             "the journal can't be written; the gateway's log has the cause".into()
         } else if own_health == ReplicaHealth::DiskStalled {
             "this replica of the gateway can't write its journal; use another".into()
-        } else if own_health == ReplicaHealth::CatchingUp || view.leader.is_some() {
+        } else if own_health == ReplicaHealth::CatchingUp {
             "this replica of the gateway is catching up; use another".into()
+        } else if view.leader.is_some() {
+            "this replica of the gateway has no confirmation from the leader that it is current; use another".into()
         } else {
             "the gateway's replicas have no leader".into()
         })

@@ -2,6 +2,7 @@
 
 mod catch_up;
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::mem;
 
@@ -9,7 +10,7 @@ use gerrow_api::ReplicaHealth;
 use gerrow_gateway_core::MILLISECOND_NS;
 use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
-use raft::{Config, INVALID_ID, Progress, RawNode, StateRole};
+use raft::{Config, INVALID_ID, Progress, RawNode, ReadOnlyOption, StateRole};
 
 use super::disk::DiskMonitor;
 use super::log::MemoryLog;
@@ -35,6 +36,8 @@ const MAX_REPETITION_DELAY_NS: i64 = 10_000 * MILLISECOND_NS;
 const COVERED_ROUND_TRIP_NS: i64 = 4 * TICK_NS;
 /// How much one status can raise the estimate of a round trip, since a pause delays a few statuses by any time.
 const MAX_ROUND_TRIP_STEP_NS: i64 = MILLISECOND_NS;
+/// A request may wait for the election timeout (3), the pre-vote and the vote (2), the first commit (2) and its reply (1).
+const FAILOVER_ROUND_TRIP_COUNT: i64 = 8;
 const MAX_IN_FLIGHT_MESSAGES: usize = 64;
 /// A peer that downloads the journal then needs every entry that was added during the download.
 const DOWNLOAD_RETENTION_FACTOR: usize = 8;
@@ -62,9 +65,14 @@ struct Peer {
 }
 
 impl Peer {
+    /// Returns the part of the round trip that the fixed timeouts don't cover.
+    fn get_excess_round_trip_ns(&self) -> i64 {
+        (self.round_trip_ns.unwrap_or(0).min(ABSENCE_NS) - COVERED_ROUND_TRIP_NS).max(0)
+    }
+
     /// Returns how much longer than usual an election with this peer must wait, for a request and its answer.
     fn get_election_extension_ns(&self) -> i64 {
-        2 * (self.round_trip_ns.unwrap_or(0).min(ABSENCE_NS) - COVERED_ROUND_TRIP_NS).max(0)
+        2 * self.get_excess_round_trip_ns()
     }
 }
 
@@ -194,6 +202,12 @@ impl Replica {
         self.peers.iter().filter_map(get_end_ns).max()
     }
 
+    /// Returns how much longer than on a local network a request must wait for the group.
+    pub fn get_timeout_extension_ns(&self, now_ns: i64) -> i64 {
+        FAILOVER_ROUND_TRIP_COUNT
+            * self.iter_present_peers(now_ns).map(Peer::get_excess_round_trip_ns).max().unwrap_or(0)
+    }
+
     /// Drops `data` unless this replica leads `term`.
     pub fn propose_entry(&mut self, term: u64, data: Vec<u8>) {
         if self.is_leading() && term == self.get_term() {
@@ -258,12 +272,8 @@ impl Replica {
             Body::Status(status) => self.handle_status(sender, status, now_ns),
             _ if !self.is_participating() || self.is_suspended => {}
             Body::Raft(bytes) | Body::RaftAppend(bytes) => {
-                let Ok(message) = Message::parse_from_bytes(&bytes) else { return };
-                let is_candidacy =
-                    matches!(message.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote);
-                if !is_candidacy || self.is_electable(LogPosition { term: message.log_term, index: message.index }) {
-                    // An error means that the library ignored the message.
-                    let _ = self.node.step(message);
+                if let Ok(message) = Message::parse_from_bytes(&bytes) {
+                    self.handle_raft_message(sender, message);
                 }
             }
             Body::DownloadRequired { term, applied } if term == self.get_term() => {
@@ -313,11 +323,42 @@ impl Replica {
         self.node.raft.state == StateRole::Leader
     }
 
+    fn handle_raft_message(&mut self, sender: usize, message: Message) {
+        use MessageType::{MsgReadIndex, MsgRequestPreVote, MsgRequestVote};
+        let last = LogPosition { term: message.log_term, index: message.index };
+        // An error means that the library ignored the message.
+        let _ = match message.msg_type {
+            MsgRequestPreVote | MsgRequestVote if !self.is_electable(last) => Ok(()),
+            // Two pre-candidates that granted each other's crossing requests would split the vote. The one with the later
+            // log, or else the lower index, repeats its own request, which the sender may have ignored during its lease.
+            MsgRequestPreVote
+                if self.node.raft.state == StateRole::PreCandidate
+                    && message.term == self.get_term() + 1
+                    && (self.get_last_position(), Reverse(self.config.index)) > (last, Reverse(sender)) =>
+            {
+                self.node.campaign()
+            }
+            // The sender ignores the response if it has a later term by then. Otherwise it and this leader are a majority
+            // that had no later term when the read began, so no round of heartbeats is needed. No clock is involved.
+            MsgReadIndex if self.config.replica_count <= 3 && self.is_leading() => {
+                self.node.raft.read_only.option = ReadOnlyOption::LeaseBased;
+                let result = self.node.step(message);
+                self.node.raft.read_only.option = ReadOnlyOption::Safe;
+                result
+            }
+            // The library would forward it, and its sender may lead by then, so that only one replica would confirm it.
+            MsgReadIndex if !self.is_leading() => Ok(()),
+            _ => self.node.step(message),
+        };
+    }
+
+    fn iter_present_peers(&self, now_ns: i64) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(move |peer| peer.status.is_some_and(|(_, time_ns)| now_ns - time_ns < ABSENCE_NS))
+    }
+
     /// Takes back some ticks of the election timer, so that its timeout exceeds the round trip to the nearest peer.
     fn slow_election_timer(&mut self, now_ns: i64) {
-        let present =
-            self.peers.iter().filter(|peer| peer.status.is_some_and(|(_, time_ns)| now_ns - time_ns < ABSENCE_NS));
-        let extension_ns = present.map(Peer::get_election_extension_ns).min().unwrap_or(0);
+        let extension_ns = self.iter_present_peers(now_ns).map(Peer::get_election_extension_ns).min().unwrap_or(0);
         self.election_delay_ns += TICK_NS * extension_ns / (ELECTION_TICKS.start as i64 * TICK_NS + extension_ns);
         if self.election_delay_ns >= TICK_NS {
             self.election_delay_ns -= TICK_NS;

@@ -102,6 +102,8 @@ pub struct Service {
     reads: BTreeMap<u64, oneshot::Sender<()>>,
     read_count: u64,
     is_read_due: bool,
+    /// Later reads share one request, after the confirmation or on the next tick.
+    is_read_in_flight: bool,
     forwarded_calls: HashMap<u64, (ReplySender, Withdrawal)>,
     /// The calls that this replica has not answered, by their sender and ID.
     received_calls: HashMap<(usize, u64), Withdrawal>,
@@ -125,6 +127,7 @@ impl Service {
             reads: BTreeMap::new(),
             read_count: 0,
             is_read_due: false,
+            is_read_in_flight: false,
             forwarded_calls: HashMap::new(),
             received_calls: HashMap::new(),
             last_call_id: generate_id(),
@@ -144,15 +147,20 @@ impl Service {
                 }
                 _ = ticks.tick() => self.handle_tick(),
             }
-            if std::mem::take(&mut self.is_read_due) {
-                self.read_count += 1;
-                self.replica.request_read(self.read_count);
-            }
             let now_ns = read_monotonic_ns();
-            for output in self.replica.take_outputs(now_ns) {
-                self.perform_output(output);
+            self.perform_outputs(now_ns);
+            if !self.is_read_in_flight && std::mem::take(&mut self.is_read_due) {
+                (self.read_count, self.is_read_in_flight) = (self.read_count + 1, true);
+                self.replica.request_read(self.read_count);
+                self.perform_outputs(now_ns);
             }
             self.publish_view(now_ns);
+        }
+    }
+
+    fn perform_outputs(&mut self, now_ns: i64) {
+        for output in self.replica.take_outputs(now_ns) {
+            self.perform_output(output);
         }
     }
 
@@ -161,7 +169,13 @@ impl Service {
         self.replica.has_telemetry = self.links.transport.telemetry_coverage.is_copied.load(Ordering::Relaxed);
         self.replica.handle_tick(now_ns, read_unix_time_us() / 1000);
         self.reads.retain(|_, read| !read.is_closed());
-        self.is_read_due = !self.reads.is_empty();
+        (self.is_read_due, self.is_read_in_flight) = (!self.reads.is_empty(), false);
+        let timeout_extension = Duration::from_nanos(self.replica.get_timeout_extension_ns(now_ns) as u64);
+        // A request reads it when its timeout expires, and needs no notification.
+        self.links.view.send_if_modified(|view| {
+            view.timeout_extension = timeout_extension;
+            false
+        });
         self.forwarded_calls.retain(|&id, (reply, withdrawal)| {
             let is_closed = reply.is_closed();
             if let Some(leader) = self.leader.filter(|_| is_closed || withdrawal.is_set()) {
@@ -296,6 +310,7 @@ impl Service {
                 let _ = self.links.jobs.send(Job::Download(download));
             }
             Output::Readable(number) => {
+                self.is_read_in_flight = false;
                 for (_, read) in self.reads.extract_if(..number, |_, _| true) {
                     let _ = read.send(());
                 }

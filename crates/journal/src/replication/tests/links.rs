@@ -2,6 +2,7 @@
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 use super::super::transport::{PeerMessage, Purpose};
 use super::*;
@@ -62,6 +63,121 @@ fn replicas_with_a_round_trip_of_400_ms_elect_a_leader_that_holds_its_lease() {
         simulation.stop_host(leader, false);
         simulation.run_for_seconds(15);
         assert_progress(&mut simulation);
+    }
+}
+
+/// Returns a group that has a leader, on connections that lose nothing.
+fn start_distant_group(seed: u64, round_trip_ms: i64) -> Simulation {
+    let mut simulation = Simulation {
+        latency_ns: round_trip_ms * MILLISECOND_NS / 2,
+        loss_ratio: 0.0,
+        retained_bytes: RETAINED_LOG_BYTES,
+        ..Simulation::new(seed, true)
+    };
+    simulation.links = Default::default();
+    (0..3).for_each(|index| simulation.start_host(index));
+    while simulation.find_leader().is_none() {
+        assert!(simulation.now_ns < 60_000 * MILLISECOND_NS, "seed {seed}: the replicas did not agree on a leader");
+        simulation.run_step();
+    }
+    simulation.run_for_seconds(2);
+    simulation.run_for_up_to(1000);
+    simulation
+}
+
+impl Simulation {
+    /// Returns the latency of a read at the replica `index`, which repeats its request on each tick, as the service does.
+    fn measure_read_ns(&mut self, index: usize) -> i64 {
+        let (start_ns, mut numbers) = (self.now_ns, Vec::new());
+        let shown_count = self.shown[&0].len();
+        while !numbers.iter().any(|number| self.confirmed_reads.contains(number)) {
+            assert!(self.now_ns - start_ns < 60_000 * MILLISECOND_NS, "replica {index} confirms no read");
+            if (self.now_ns - start_ns) % TICK_NS == 0 {
+                let number = self.read_lengths.len() as u64;
+                self.read_lengths.push(shown_count);
+                self.hosts[index].replica.as_mut().unwrap().request_read(number);
+                numbers.push(number);
+            }
+            self.run_step();
+        }
+        self.now_ns - start_ns
+    }
+}
+
+/// Bug 1033.
+#[test]
+fn distant_survivors_elect_a_leader_in_one_term() {
+    for (seed, round_trip_ms) in (0..60).zip([0, 200, 400, 600].into_iter().cycle()) {
+        let mut simulation = start_distant_group(seed, round_trip_ms);
+        let [leader, follower, _] = simulation.find_roles();
+        let term = simulation.get_replica(leader).get_term();
+        simulation.stop_host(leader, false);
+        simulation.measure_read_ns(follower);
+        assert_eq!(simulation.get_replica(follower).get_term(), term + 1, "seed {seed}");
+    }
+}
+
+/// Bug 1034.
+#[test]
+fn read_takes_one_round_trip_at_every_replica() {
+    for seed in 0..10 {
+        let mut simulation = start_distant_group(seed, 600);
+        for index in 0..3 {
+            let latency_ms = simulation.measure_read_ns(index) / MILLISECOND_NS;
+            assert!((600..900).contains(&latency_ms), "seed {seed}: replica {index} took {latency_ms} ms");
+        }
+    }
+}
+
+/// Bug 1034.
+#[test]
+fn timeout_of_a_read_covers_a_failover() {
+    for (seed, round_trip_ms) in (0..60).zip([0, 200, 400, 600].into_iter().cycle()) {
+        let mut simulation = start_distant_group(seed, round_trip_ms);
+        let [leader, follower, _] = simulation.find_roles();
+        simulation.stop_host(leader, false);
+        let latency_ns = simulation.measure_read_ns(follower);
+        let extension_ns = simulation.get_replica(follower).get_timeout_extension_ns(simulation.now_ns);
+        assert!(latency_ns < LEADER_TIMEOUT.as_nanos() as i64 + extension_ns, "seed {seed}: {latency_ns} ns");
+        assert_eq!(extension_ns == 0, round_trip_ms == 0, "seed {seed}");
+    }
+}
+
+/// A follower's read needs no round of heartbeats, which must not let a deposed leader confirm it.
+#[test]
+fn deposed_leader_confirms_no_read() {
+    for seed in 0..20 {
+        let mut simulation = start_distant_group(seed, 0);
+        let [leader, follower, other] = simulation.find_roles();
+        // The leader hears nothing but its followers' reads, and so never learns of the next term.
+        simulation.hosts[leader].paused_until_ns = i64::MAX;
+        simulation.run_for_seconds(2);
+        let mut deposed = simulation.hosts[leader].replica.take().unwrap();
+        for index in [follower, other] {
+            let (now_ns, number) = (simulation.now_ns, simulation.read_lengths.len() as u64);
+            simulation.read_lengths.push(simulation.shown[&0].len());
+            let boots = simulation.get_replica(index).list_boots(now_ns);
+            let (sender_boot, receiver_boot) = (boots[index].unwrap(), deposed.list_boots(now_ns)[leader]);
+            let data = [number.to_le_bytes(), sender_boot.to_le_bytes()].concat().into();
+            let request = Message {
+                msg_type: MessageType::MsgReadIndex,
+                from: index as u64 + 1,
+                to: leader as u64 + 1,
+                entries: vec![raft::eraftpb::Entry { data, ..Default::default() }].into(),
+                ..Message::default()
+            };
+            let body = Body::Raft(request.write_to_bytes().unwrap());
+            deposed.handle_envelope(index, Envelope { sender_boot, receiver_boot, body }, now_ns);
+            let outputs = deposed.take_outputs(now_ns);
+            assert!(!outputs.is_empty(), "seed {seed}");
+            for output in outputs {
+                if let Output::Send { receiver, envelope } = output {
+                    simulation.links[leader][receiver][0].push_back((now_ns, envelope));
+                }
+            }
+            simulation.run_for_seconds(1);
+            assert!(!simulation.confirmed_reads.contains(&number), "seed {seed}");
+        }
     }
 }
 

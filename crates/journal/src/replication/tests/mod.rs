@@ -93,6 +93,9 @@ struct Simulation {
     is_lossless: bool,
     /// For each read, the number of values that had been shown at its start.
     read_lengths: Vec<usize>,
+    confirmed_reads: HashSet<u64>,
+    /// The fraction of the messages that is lost.
+    loss_ratio: f64,
     download_count: u32,
     has_slow_disks: bool,
     is_idle: bool,
@@ -114,6 +117,8 @@ impl Simulation {
             witnessed_epochs: HashSet::new(),
             is_lossless,
             read_lengths: Vec::new(),
+            confirmed_reads: HashSet::new(),
+            loss_ratio: 0.01,
             download_count: 0,
             has_slow_disks: false,
             is_idle: false,
@@ -253,7 +258,8 @@ impl Simulation {
         }
         for output in replica.take_outputs(now_ns) {
             match output {
-                Output::Send { receiver, .. } if self.is_cut[index][receiver] || self.random.random_bool(0.01) => {}
+                Output::Send { receiver, .. }
+                    if self.is_cut[index][receiver] || self.random.random_bool(self.loss_ratio) => {}
                 Output::Send { receiver, envelope } => {
                     let byte_count = if let Body::RaftAppend(bytes) = &envelope.body { bytes.len() } else { 0 };
                     let link = &mut self.links[index][receiver][usize::from(byte_count > 0)];
@@ -261,6 +267,7 @@ impl Simulation {
                     link.push_back((start_ns + byte_count as i64 * self.append_ns_per_byte, envelope));
                 }
                 Output::Readable(number) => {
+                    self.confirmed_reads.insert(number);
                     assert!(
                         !self.is_lossless || host.disk.values.len() >= self.read_lengths[number as usize],
                         "stale read"
