@@ -3,12 +3,15 @@
 import json
 import re
 import shutil
+import time
 
 from .api import Json
 from .fleet import Fleet
 from .machine import Machine
 from .processes import wait_until
 from .topology import Topology
+
+APPLY_TIMEOUT_S = 120
 
 
 def run_change(fleet: Fleet, *arguments: str) -> Json:
@@ -49,8 +52,11 @@ def apply_fleet_file(fleet: Fleet, machines: list[Machine]) -> Json:
     """Runs `gerrow apply` through `machines`, and repeats it until they and the added hosts answer."""
     urls = ",".join(machine.api.url for machine in machines)
     arguments = ("apply", "fleet.toml", "--gateway", urls, "--json", "--timeout-s=60")
+    deadline_s = time.monotonic() + APPLY_TIMEOUT_S
     while re.search("does not answer|cannot reach", (result := fleet.run_gerrow(*arguments)).stderr):
         assert all(machine.is_running() for machine in fleet.machines)
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"expected within {APPLY_TIMEOUT_S} s: every host answers, got {result.stderr}")
     assert result.returncode == 0, result.stdout + result.stderr
     reply: Json = json.loads(result.stdout)
     return reply
