@@ -3,6 +3,8 @@
 import errno
 import os
 import socket
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -84,6 +86,28 @@ def test_process_restarts_only_after_the_context(start_fleet: CreateFleet) -> No
         wait_until(lambda: fleet.api.get_aircraft()["alert"] != "none", "an alert")
         assert (0, "actuator:fuel") not in machine.list_processes()
     assert fleet.get_process("actuator:fuel") != process
+
+
+def test_process_is_not_confused_with_a_successor_that_reuses_its_pid() -> None:
+    # In a private pid namespace, `ns_last_pid` selects the next pid. The sleep exceeds the resolution of `starttime`.
+    script = """
+import pathlib, signal, subprocess, time
+from launcher.processes import Process
+first = subprocess.Popen(["sleep", "60"])
+process = Process(first.pid)
+first.kill()
+first.wait()
+time.sleep(0.05)
+pathlib.Path("/proc/sys/kernel/ns_last_pid").write_text(str(first.pid - 1))
+second = subprocess.Popen(["sleep", "60"])
+has_exited = process.has_exited()
+process.send_signal(signal.SIGKILL)
+second.terminate()
+print(second.pid == first.pid, has_exited, signal.Signals(-second.wait()).name)
+"""
+    command = ["unshare", "--pid", "--fork", "--mount-proc", sys.executable, "-c", script]
+    output = subprocess.check_output(command, cwd=Path(__file__).parent, text=True, timeout=60)
+    assert output.split() == ["True", "True", "SIGTERM"]
 
 
 def test_delays_add_to_the_command_latency(start_fleet: CreateFleet) -> None:

@@ -96,7 +96,7 @@ class Machine:
 
     def cut_power(self) -> None:
         """Crashes every process and resets the volatile state. A loop device also loses its unsynced writes."""
-        self.signal_processes(signal.SIGSTOP)
+        self.pause_processes()
         if self.loop_disk:
             self.loop_disk.shut_down()
         self.kill()
@@ -117,10 +117,22 @@ class Machine:
             for child in self.list_processes().values():
                 child.send_signal(signal_number)
 
+    def pause_processes(self) -> None:
+        """Returns once every process has stopped. The supervisor stops first, so that it starts no further child."""
+        if self.supervisor and self.is_running():
+            supervisor = Process(self.supervisor.pid)
+            supervisor.send_signal(signal.SIGSTOP)
+            supervisor.wait_for_stop()
+            children = self.list_processes().values()
+            for child in children:
+                child.send_signal(signal.SIGSTOP)
+            for child in children:
+                child.wait_for_stop()
+
     @contextlib.contextmanager
     def pause(self) -> Iterator[None]:
-        self.signal_processes(signal.SIGSTOP)
         try:
+            self.pause_processes()
             yield
         finally:
             self.signal_processes(signal.SIGCONT)

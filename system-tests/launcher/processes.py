@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
@@ -68,13 +68,32 @@ def get_release(commit: str) -> Path:
     return path
 
 
-@dataclass(frozen=True)
+def read_start_ticks(pid: int) -> int | None:
+    """Returns `starttime` of /proc/PID/stat, or None if no process or thread has `pid`."""
+    try:
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rsplit(b") ", 1)[1].split()[19])
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+
+
+@dataclass(unsafe_hash=True)
 class Process:
+    """The process that has `pid` at construction. Concurrent tests can reuse a pid within seconds of its exit."""
+
     pid: int
+    start_ticks: int | None = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.start_ticks = read_start_ticks(self.pid)
+
+    def has_pid(self) -> bool:
+        """False once the parent has reaped the process."""
+        return self.start_ticks is not None and read_start_ticks(self.pid) == self.start_ticks
 
     def send_signal(self, signal_number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(self.pid, signal_number)
+            if self.has_pid():
+                os.kill(self.pid, signal_number)
 
     def read_thread_files(self, name: str) -> list[str]:
         """Returns /proc/PID/task/TID/`name` of each thread that still exists."""
@@ -83,7 +102,7 @@ class Process:
             for thread in Path(f"/proc/{self.pid}/task").iterdir():
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                     texts.append((thread / name).read_text())
-        return texts
+        return texts if self.has_pid() else []
 
     def has_exited(self) -> bool:
         return all(stat.rsplit(") ", 1)[1][0] in "ZX" for stat in self.read_thread_files("stat"))
@@ -99,12 +118,15 @@ class Process:
         self.send_signal(signal.SIGKILL)
         self.wait_for_exit()
 
+    def wait_for_stop(self) -> None:
+        """Returns once no thread can run on. That needs a core for the thread that takes SIGSTOP."""
+        wait_until(self.is_stopped, f"pid {self.pid} stops", interval_s=0.001)
+
     @contextlib.contextmanager
     def pause(self) -> Iterator[None]:
-        """Enters once no thread can run on. That needs a core for the thread that takes the signal."""
         self.send_signal(signal.SIGSTOP)
         try:
-            wait_until(self.is_stopped, f"pid {self.pid} stops", interval_s=0.001)
+            self.wait_for_stop()
             yield
         finally:
             self.send_signal(signal.SIGCONT)
