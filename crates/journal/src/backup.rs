@@ -9,12 +9,14 @@ use anyhow::{Context, Result, bail, ensure};
 use gerrow_runtime::files::{create_inherited_directory, find_unused_path, inherit_owner};
 use rusqlite::config::DbConfig;
 use rusqlite::types::Value;
-use rusqlite::{Connection, OpenFlags, Row, params_from_iter};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, params_from_iter};
 use tempfile::NamedTempFile;
 
 use super::checksum::encode_row;
 use super::migration::{get_entry_decoder, verify_old_file};
-use super::owner::{find_fleet_id, has_table, is_io_failure, open_without_writing};
+use super::owner::{
+    find_fleet_id_of_any_version, has_table, is_io_failure, open_without_writing, query_unless_damaged, read_fleet_id,
+};
 use super::rebuild::{MARKER_FILE_NAME, add_suffix, move_database};
 use super::schema::{VERSION, read_version};
 use super::segments::{
@@ -70,7 +72,7 @@ fn verify_copy(path: &Path, segment_directory: &Path) -> Result<BackupSummary> {
             connection.query_one("SELECT count(*) FROM commands", [], |row| row.get::<_, i64>(0))? as u64
         }
     };
-    let fleet_id = if has_table(&connection, "replica_state")? { find_fleet_id(&connection)? } else { None };
+    let fleet_id = find_fleet_id_of_any_version(&connection)?;
     Ok(BackupSummary { fleet_id, command_count })
 }
 
@@ -192,36 +194,48 @@ pub fn back_up_journal<'a>(
     Ok(summary)
 }
 
+fn describe_unreadable_journal(path: &Path) -> String {
+    format!("cannot read {}; if that persists, move it and its -wal file away", path.display())
+}
+
 /// P2: version 1 stored a refusal that it had never signed in the journal alone. If the backup at `copy_path` has that version
 /// and is an earlier state of the journal at `replaced_path`, this adds that journal's readable refusals to it.
 fn copy_unsent_refusals(replaced_path: &Path, copy_path: &Path) -> Result<()> {
     const COLUMNS: &str = "entry, id, aircraft, action, operator, state, sequence, event_id";
-    let is_version_1 = |connection: &Connection| read_version(connection).is_ok_and(|version| version == 1);
-    let Some(replaced) = open_without_writing(replaced_path).ok().filter(is_version_1) else { return Ok(()) };
     let mut copy = open_connection(copy_path)?;
-    if !is_version_1(&copy) {
+    if read_version(&copy)? != 1 {
         return Ok(());
     }
     // Version 1 has no fleet ID.
     let read_first_id = |connection: &Connection| {
-        connection.query_one("SELECT id FROM commands ORDER BY number LIMIT 1", [], |row| row.get::<_, String>(0)).ok()
+        let sql = "SELECT id FROM commands ORDER BY number LIMIT 1";
+        connection.query_one(sql, [], |row| row.get::<_, String>(0)).optional()
     };
-    if read_first_id(&copy).is_some_and(|id| Some(id) != read_first_id(&replaced)) {
-        return Ok(());
-    }
-    let selection =
-        format!("SELECT {COLUMNS} FROM commands WHERE state = 'refused' AND sequence IS NULL ORDER BY number");
-    let Ok(mut statement) = replaced.prepare(&selection) else { return Ok(()) };
-    let read_columns = |row: &Row| -> Result<Vec<Value>> {
-        get_entry_decoder(1)(row)?;
-        (0..COLUMNS.split(',').count()).map(|index| Ok(row.get(index)?)).collect()
+    let (first_id, mut refusals) = (read_first_id(&copy)?, Vec::new());
+    // The rows before a damaged page stay in `refusals`. Inserting one twice has no effect.
+    let read_refusals = |replaced: &Connection| {
+        if read_version(replaced)? != 1 || first_id.is_some() && first_id != read_first_id(replaced)? {
+            return Ok(());
+        }
+        let selection =
+            format!("SELECT {COLUMNS} FROM commands WHERE state = 'refused' AND sequence IS NULL ORDER BY number");
+        let mut statement = replaced.prepare(&selection)?;
+        let mut rows = statement.query([])?;
+        while let Some(row) = rows.next()? {
+            if get_entry_decoder(1)(row).is_ok() {
+                let columns = (0..COLUMNS.split(',').count()).map(|index| row.get(index));
+                refusals.push(columns.collect::<Result<Vec<Value>, _>>()?);
+            }
+        }
+        Ok(())
     };
+    query_unless_damaged(replaced_path, read_refusals).with_context(|| describe_unreadable_journal(replaced_path))?;
     let insertion = format!(
         "INSERT INTO commands ({COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (id, aircraft) DO UPDATE \
          SET entry = excluded.entry, state = excluded.state, event_id = excluded.event_id WHERE sequence IS NULL"
     );
     let transaction = copy.transaction()?;
-    for columns in statement.query_and_then([], read_columns)?.flatten() {
+    for columns in refusals {
         transaction.prepare_cached(&insertion)?.execute(params_from_iter(columns))?;
     }
     Ok(transaction.commit()?)
@@ -247,9 +261,13 @@ pub fn restore_journal<'a>(
     }
     let path = data_directory.join(FILE_NAME);
     // This check precedes the copy of the segments, since a rebuild can take any that it finds.
-    let read_fleet_id =
-        |path| open_without_writing(path).and_then(|connection| find_fleet_id(&connection)).ok().flatten();
-    if let Some((backup_id, stored_id)) = read_fleet_id(backup_path).zip(read_fleet_id(&path)) {
+    let inspect_backup = || {
+        let backup = open_without_writing(backup_path)?;
+        Ok((find_fleet_id_of_any_version(&backup)?, lacks_embedded_files(&backup)?))
+    };
+    let (backup_id, lacks_files) = inspect_backup().map_err(|error| describe_damage(error, DAMAGED_BACKUP_MESSAGE))?;
+    let stored_id = read_fleet_id(&path).with_context(|| describe_unreadable_journal(&path))?;
+    if let Some((backup_id, stored_id)) = backup_id.zip(stored_id) {
         ensure!(backup_id == stored_id, "the file belongs to fleet {backup_id}; expected {stored_id}");
     }
     let read_backup = || {
@@ -265,9 +283,8 @@ pub fn restore_journal<'a>(
         let copy = copy_database(&connection, data_directory)?;
         anyhow::Ok((verify_copy(copy.path(), &output_directory)?, copy))
     };
-    let lacks_files = |backup| lacks_embedded_files(&backup).unwrap_or(false);
     ensure!(
-        segment_directory.is_some() || !open_without_writing(backup_path).is_ok_and(lacks_files),
+        segment_directory.is_some() || !lacks_files,
         "its old commands are in a separate directory; name that with --segment-directory"
     );
     let (summary, copy) = read_backup().map_err(|error| describe_damage(error, DAMAGED_BACKUP_MESSAGE))?;

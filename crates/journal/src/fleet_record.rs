@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 
-use crate::owner::open_without_writing;
+use crate::owner::query_unless_damaged;
 use crate::raft_log::store_state;
 use crate::rebuild::create_log_position;
 use crate::schema::{VERSION, read_version};
@@ -18,11 +18,10 @@ pub const MERGED_TOKENS_KEY: &str = "operators/tokens";
 const RESTORE_MARKER_NAME: &str = "restored-backup";
 
 /// Returns whether the journal in `data_directory` is an earlier release's, and not a restored backup.
-pub fn is_upgrade_due(data_directory: &Path) -> bool {
-    let version =
-        open_without_writing(&data_directory.join(FILE_NAME)).and_then(|connection| read_version(&connection));
-    version.is_ok_and(|version| version < VERSION)
-        && matches!(data_directory.join(RESTORE_MARKER_NAME).try_exists(), Ok(false))
+pub fn is_upgrade_due(data_directory: &Path) -> Result<bool> {
+    // A journal that stays unreadable is rebuilt, and may be older than a revocation.
+    let version = query_unless_damaged(&data_directory.join(FILE_NAME), read_version).unwrap_or(None);
+    Ok(version.is_some_and(|version| version < VERSION) && !data_directory.join(RESTORE_MARKER_NAME).try_exists()?)
 }
 
 /// Call it before the backup replaces the journal.

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind::NotFound;
 use std::path::Path;
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 use anyhow::{Result, bail, ensure};
 use gerrow_protocol::keys::{KeyRing, SignatureBytes};
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checksum::encode_row;
 use super::migration::{find_row_version, get_entry_decoder};
+use super::rebuild::add_suffix;
 use super::salvage::salvage_table;
 use super::{Entry, FILE_NAME, JournalWriter, query_rows};
 use crate::InvalidSettings;
@@ -71,9 +72,11 @@ pub fn verify_journal_owner<'a>(
     find_keys: impl Fn(u32) -> Option<&'a KeyRing>,
 ) -> Result<()> {
     let path = data_directory.join(FILE_NAME);
-    // A file that can't be opened names no owner.
-    let Ok(connection) = open_without_writing(&path) else { return Ok(()) };
-    let stored_id = find_fleet_id(&connection).ok().flatten();
+    // A file that stays unreadable names no owner, and the start rebuilds it.
+    let stored_id = read_fleet_id(&path).unwrap_or(None);
+    let Ok(connection) = open_without_writing(&path) else {
+        return verify_owner(&path, stored_id, own_id, [].into_iter());
+    };
     let entries = std::iter::once_with(|| list_newest_signed_entries(&connection)).flatten();
     let commands = entries.filter_map(|entry| Some((find_keys(entry.aircraft), entry.record.signed?)));
     verify_owner(&path, stored_id, own_id, commands)
@@ -119,6 +122,35 @@ pub fn open_without_writing(path: &Path) -> Result<Connection> {
     connection.pragma_update(None, "writable_schema", true)?;
     connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
     Ok(connection)
+}
+
+/// Runs `query` on the database at `path`, which may be absent or damaged. The result is then `None`.
+///
+/// SQLite reports `EIO` as corruption. A failure therefore counts as damage only if every byte is readable and it repeats.
+pub(super) fn query_unless_damaged<T>(
+    path: &Path,
+    mut query: impl FnMut(&Connection) -> Result<T>,
+) -> Result<Option<T>> {
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    let mut run_query = || query(&open_without_writing(path)?);
+    if let Ok(value) = run_query() {
+        return Ok(Some(value));
+    }
+    for path in [path.to_owned(), add_suffix(path, "-wal")] {
+        ignore_absence(fs::File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())))?;
+    }
+    run_query().map(Some).or_else(|error| if is_io_failure(&error) { Err(error) } else { Ok(None) })
+}
+
+/// Returns `None` if the journal at `path` is absent, damaged or older than fleet IDs.
+pub(super) fn read_fleet_id(path: &Path) -> Result<Option<FleetId>> {
+    Ok(query_unless_damaged(path, find_fleet_id_of_any_version)?.flatten())
+}
+
+pub(super) fn find_fleet_id_of_any_version(connection: &Connection) -> Result<Option<FleetId>> {
+    if has_table(connection, "replica_state")? { find_fleet_id(connection) } else { Ok(None) }
 }
 
 fn list_newest_signed_entries(connection: &Connection) -> Vec<Entry> {

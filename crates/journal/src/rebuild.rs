@@ -10,10 +10,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use gerrow_runtime::files::{describe_denied_access, find_quarantine_path, find_unused_path, ignore_absence};
 use gerrow_runtime::print_warning;
 use rusqlite::Connection;
+use rustix::io::Errno;
 
 use super::chains::verify_chains;
 use super::checksum::{Damage, is_damage};
@@ -132,7 +133,10 @@ fn inspect_file(path: &Path, marker_path: &Path, new_path: &Path, is_log_damaged
         if let Err(error) = File::options().read(true).write(true).open(&path)
             && error.kind() != ErrorKind::NotFound
         {
-            bail!(Damage(format!("cannot open {}: {error}", path.display())));
+            let message = format!("cannot open {}: {error}", path.display());
+            // A lack of resources says nothing about the file.
+            let is_exhausted = matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM));
+            return Err(if is_exhausted { anyhow!(message) } else { Damage(message).into() });
         }
     }
     let connection = open_connection(path)?;

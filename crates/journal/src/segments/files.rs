@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use gerrow_page_checksums::PAGE_BYTES;
 use gerrow_runtime::files::{create_inherited_directory, ignore_absence, inherit_owner};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -85,6 +86,24 @@ fn convert_error(path: &Path, error: io::Error) -> anyhow::Error {
     let is_lost = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
         || Errno::from_io_error(&error) == Some(Errno::IO);
     if is_lost { Damage(message).into() } else { anyhow::Error::from(error).context(message) }
+}
+
+/// Returns the bytes of the file at `path`, with zeros for each page that is lost. An absent file has none.
+pub fn read_intact_pages(path: &Path) -> Result<Vec<u8>> {
+    let ignore_loss = |error| match convert_error(path, error) {
+        error if error.is::<Damage>() => Ok(()),
+        error => Err(error),
+    };
+    let file = match File::open(path) {
+        Ok(file) => file,
+        Err(error) => return ignore_loss(error).map(|()| Vec::new()),
+    };
+    let metadata = file.metadata()?;
+    let mut bytes = vec![0; if metadata.is_file() { metadata.len() as usize } else { 0 }];
+    for (index, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
+        file.read_exact_at(page, (index * PAGE_BYTES) as u64).or_else(ignore_loss)?;
+    }
+    Ok(bytes)
 }
 
 impl SealedFile {

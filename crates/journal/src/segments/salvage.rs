@@ -12,7 +12,7 @@ use gerrow_runtime::files::{find_quarantine_path, ignore_absence};
 use gerrow_runtime::print_warning;
 use rusqlite::Connection;
 
-use super::files::{FileKind, FileName, list_file_names};
+use super::files::{FileKind, FileName, list_file_names, read_intact_pages};
 use super::index::add_merged_indexes;
 use super::pins::{Heads, Pins};
 use super::segment::{Contents, scan_blocks, write_segment};
@@ -21,9 +21,9 @@ use crate::chains::{MissingMark, find_chain_row, insert_record};
 use crate::transaction::{find_entry, find_unsealed_entry, store_entry};
 use crate::{is_damage, read_unix_time_ms};
 
-/// Returns the rows of the intact blocks. A file that can't be read has none.
+/// Returns the rows of the intact blocks.
 fn read_intact_rows(directory: &Path, name: FileName) -> Result<Contents> {
-    scan_blocks(&fs::read(name.get_path(directory)).unwrap_or_default())
+    scan_blocks(&read_intact_pages(&name.get_path(directory))?)
 }
 
 /// Returns the segment that follows `earlier` with the intact rows of the file `name`.

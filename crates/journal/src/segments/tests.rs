@@ -293,6 +293,19 @@ fn journal_that_loses_its_database_keeps_its_sealed_commands_and_their_setpoints
     assert!(actual.summaries[0].chains[0].head.is_some());
 }
 
+/// A symbolic link to itself fails `open` with an error that says nothing about the segment's contents.
+#[test]
+fn rebuild_fails_rather_than_omit_a_segment_that_it_cannot_open() {
+    let (directory, _) = create_sealed_journal();
+    let paths = list_paths(directory.path());
+    fs::write(directory.path().join(FILE_NAME), "").unwrap();
+    let path = paths.iter().find(|path| path.extension().is_some_and(|extension| extension == "segment")).unwrap();
+    fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink(path, path).unwrap();
+    let error = JournalWriter::open_journal(directory.path()).err().expect("the rebuild fails");
+    assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
+}
+
 #[test]
 fn backup_holds_the_segments_or_adds_the_new_ones_to_their_directory() {
     let ((source, expected), output) = (create_sealed_journal(), tempfile::tempdir().unwrap());

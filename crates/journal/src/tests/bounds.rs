@@ -74,6 +74,18 @@ fn restore_refuses_a_running_gateway_another_fleet_and_a_damaged_backup_and_keep
     assert_eq!(count_commands(target.path()), 50);
 }
 
+#[test]
+fn restore_replaces_a_journal_that_is_too_damaged_to_name_its_fleet() {
+    let ((source, mut writer, _reader), target) = (create_journal(), tempfile::tempdir().unwrap());
+    writer.set_fleet_id(FleetId(1)).unwrap();
+    fill_journal(&mut writer, 3);
+    let path = source.path().join("backup");
+    back_up_journal(source.path(), 0, &path).unwrap();
+    fs::write(target.path().join(FILE_NAME), [7; 8192]).unwrap();
+    restore_journal(&path, target.path()).unwrap();
+    assert_eq!(count_commands(target.path()), 3);
+}
+
 fn read_files(directory: &Path) -> Vec<(std::path::PathBuf, Vec<u8>)> {
     let paths: std::collections::BTreeSet<_> =
         fs::read_dir(directory).unwrap().map(|file| file.unwrap().path()).collect();
