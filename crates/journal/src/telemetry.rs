@@ -28,6 +28,8 @@ pub use crate::telemetry_columns::{Columns, create_point};
 
 pub const RETENTION_S: u64 = 24 * 3600;
 const SEGMENT_S: u64 = 3600;
+/// A segment counts for at least this much of the retention, which bounds the number of files.
+const MIN_COUNTED_S: u64 = 600;
 const SEGMENT_PREFIX: &str = "telemetry-v";
 const VERSION: u32 = 3;
 /// The rest of the disk is left to the journal.
@@ -146,6 +148,11 @@ impl Segment {
             Err(Errno::NXIO) => None,
             Err(_) => Some(start_second),
         }
+    }
+
+    /// Returns the seconds from the segment's start to its last row.
+    fn measure_stored_s(&self) -> u64 {
+        Vec::from_iter(self.get_seconds()).partition_point(|&second| self.find_stored_second(second).is_some()) as u64
     }
 
     /// Reports a file that is unreadable or truncated.
@@ -338,16 +345,32 @@ impl Writer {
     }
 }
 
+/// Deletes each segment after which [`RETENTION_S`] are stored before `end_second`. The time without rows does not count,
+/// since it may be a step of the wall clock.
+fn delete_expired_segments(segments: &mut Vec<Segment>, end_second: u64) {
+    segments.sort_by_key(|segment| std::cmp::Reverse(segment.first_second));
+    let (mut stored_s, mut next_second) = (0, end_second);
+    segments.retain(|segment| {
+        let Range { start, end } = segment.get_seconds();
+        if stored_s >= RETENTION_S && end + RETENTION_S <= end_second {
+            fs::remove_file(&segment.path).unwrap_or_else(|error| report_read_error(&segment.path, &error));
+            return false;
+        }
+        stored_s += match next_second <= end {
+            true => next_second.saturating_sub(start),
+            false => segment.measure_stored_s().max(MIN_COUNTED_S),
+        };
+        next_second = next_second.min(start);
+        true
+    });
+}
+
 /// Deletes the segments that have expired by the second of `row`, and opens an intact or a new one that covers it.
 fn open_segment(directory: &Path, policy: ReadErrorPolicy, row: &Row) -> Result<(Segment, File)> {
-    let mut chosen = Segment::from_row(directory, row);
-    for segment in list_segments(directory, policy)? {
-        let path = segment.path.clone();
-        let is_intact =
-            ignore_absence(fs::metadata(&path))?.is_some_and(|file| file.len() == segment.compute_size_bytes());
-        if segment.get_seconds().end + RETENTION_S <= row.second {
-            fs::remove_file(&path).unwrap_or_else(|error| report_read_error(&path, &error));
-        } else if is_intact && segment.can_hold_row(row) {
+    let (mut chosen, mut segments) = (Segment::from_row(directory, row), list_segments(directory, policy)?);
+    delete_expired_segments(&mut segments, row.second);
+    for segment in segments.into_iter().filter(|segment| segment.can_hold_row(row)) {
+        if ignore_absence(fs::metadata(&segment.path))?.is_some_and(|file| file.len() == segment.compute_size_bytes()) {
             chosen = segment;
         }
     }

@@ -101,3 +101,24 @@ fn retention_keeps_a_day_and_at_most_one_further_segment() {
     let kept_s = (points.last().unwrap().time_unix_ms - points[0].time_unix_ms) / 1000;
     assert!((RETENTION_S..=RETENTION_S + SEGMENT_S).contains(&kept_s), "{kept_s}");
 }
+
+/// Bug 1017.
+#[test]
+fn clock_step_deletes_no_point_of_the_last_day() {
+    let (directory, end_second) = (tempfile::tempdir().unwrap(), 2 * RETENTION_S + 1200);
+    write_seconds(directory.path(), (600..end_second).step_by(600));
+    let read_last_day = || read_points(directory.path(), 6, (end_second - RETENTION_S) * 1000..=end_second * 1000);
+    let expected = read_last_day().unwrap();
+    for step_s in [2 * RETENTION_S, 400 * RETENTION_S] {
+        write_seconds(directory.path(), (0..3).map(|offset_s| end_second + step_s + offset_s));
+        write_seconds(directory.path(), [end_second + 3].into_iter());
+        assert_eq!(read_last_day().unwrap(), expected, "after a step of {step_s} s");
+    }
+}
+
+#[test]
+fn short_daily_flights_leave_a_bounded_number_of_segments() {
+    let directory = tempfile::tempdir().unwrap();
+    write_seconds(directory.path(), (1..200).map(|day| day * RETENTION_S));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count() as u64, RETENTION_S / MIN_COUNTED_S + 1);
+}
