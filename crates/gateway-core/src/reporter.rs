@@ -47,22 +47,44 @@ impl Collector {
     pub fn observe_refresh(
         &mut self,
         (aircraft, latch): (u32, &mut AlertLatch),
-        Time { monotonic_ns, unix_us }: Time,
+        now: Time,
         (status, kind): (&AircraftStatus, RefreshKind),
         is_writable: bool,
     ) -> RefreshWrites {
-        let mut writes = RefreshWrites::default();
-        self.observe_status(status, monotonic_ns);
-        if is_writable
-            && kind == RefreshKind::Full
-            && let Some((events, state)) = self.take_events(status, monotonic_ns, unix_us)
-        {
-            events.iter().for_each(|event| latch.observe_event(event));
-            (writes.events, writes.collector_state) =
-                (events, Some(StoredValue::encode_json(format_state_key(aircraft), state)));
-        }
-        latch.observe_status(status, self.has_stable_contact(monotonic_ns), unix_us);
+        self.observe_status(status, now.monotonic_ns);
+        let writes = match is_writable && kind == RefreshKind::Full {
+            true => self.take_writes((aircraft, latch), now, status),
+            false => RefreshWrites::default(),
+        };
+        latch.observe_status(status, self.has_stable_contact(now.monotonic_ns), now.unix_us);
         RefreshWrites { alert: is_writable.then(|| latch.take_change()).flatten(), ..writes }
+    }
+
+    /// Takes the events of every pending observation, at an orderly stop of the gateway.
+    pub fn take_final_writes(
+        &mut self,
+        (aircraft, latch): (u32, &mut AlertLatch),
+        now: Time,
+        (uplink, status): (&Uplink, &AircraftStatus),
+    ) -> RefreshWrites {
+        let is_stopped = |&process: &Process| uplink.get_heartbeat(process).is_some_and(|beat| beat.is_stopping);
+        self.prepare_stop(status.processes.iter().map(|entry| entry.process).filter(is_stopped).collect());
+        let writes = self.take_writes((aircraft, latch), now, status);
+        RefreshWrites { alert: latch.take_change(), ..writes }
+    }
+
+    fn take_writes(
+        &mut self,
+        (aircraft, latch): (u32, &mut AlertLatch),
+        now: Time,
+        status: &AircraftStatus,
+    ) -> RefreshWrites {
+        let Some((events, state)) = self.take_events(status, now.monotonic_ns, now.unix_us) else {
+            return RefreshWrites::default();
+        };
+        events.iter().for_each(|event| latch.observe_event(event));
+        let collector_state = Some(StoredValue::encode_json(format_state_key(aircraft), state));
+        RefreshWrites { events, collector_state, alert: None }
     }
 
     /// Reads the latest authenticated heartbeat of `process`. Reading one again has no effect but a repeated request.

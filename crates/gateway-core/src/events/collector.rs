@@ -140,6 +140,8 @@ pub struct Collector {
     contact_totals: ContactTotals,
     /// The monotonic time minus the aircraft's frame time.
     offset_ns: Option<i64>,
+    /// Whether every pending observation is due at once.
+    is_stopping: bool,
 }
 
 impl Collector {
@@ -157,6 +159,7 @@ impl Collector {
             contact_since_ns: None,
             contact_totals: ContactTotals::default(),
             offset_ns: None,
+            is_stopping: false,
         }
     }
 
@@ -201,6 +204,17 @@ impl Collector {
     pub fn reset_contact(&mut self) {
         self.contact_since_ns = None;
         self.contact_totals = ContactTotals::default();
+    }
+
+    /// Makes the next [`Self::take_events`] the last. The aircraft may stop too, and then no leader can fetch the pending
+    /// observations again. The gateway's own reports of the `stopped` processes are omitted, as is the rest of that stop.
+    pub fn prepare_stop(&mut self, stopped: ProcessSet) {
+        self.is_stopping = true;
+        let is_latest_silence = |pending: &mut Pending| {
+            let Observation { subject, change, .. } = pending.observation;
+            stopped.has_any(subject) && change == ObservedChange::Entered(Condition::Silent)
+        };
+        while self.sources[Process::GATEWAY.get_index()].pending.pop_back_if(is_latest_silence).is_some() {}
     }
 
     pub fn observe_status(&mut self, status: &AircraftStatus, now_ns: i64) {
@@ -300,6 +314,7 @@ impl Collector {
         let is_due = |pending: &mut Pending| {
             has_heard_all && get_frame(pending) < convert_time(complete_until_ns)
                 || now_ns - pending.received_ns > BACKLOG_TIMEOUT_NS
+                || self.is_stopping
         };
         let (mut due, mut findings) = (Vec::new(), Vec::new());
         for observer in self.topology.iter_peers() {

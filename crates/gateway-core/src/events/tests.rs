@@ -597,3 +597,16 @@ fn create_last_lane_fixture(channel_count: usize) -> Fixture {
     fixture.send_page(LANES[2], &[(10, LANES[2], report_flying(1)), (1130, LANES[2], Entered(SurfaceUnreachable))]);
     fixture
 }
+
+/// Bug 1018.
+#[test]
+fn stop_stores_the_pending_observations_and_not_the_silence_of_the_stopped_processes() {
+    let (mut fixture, lane) = (Fixture::new(Topology::ONE_LANE), LANES[0]);
+    fixture.run_frames(100);
+    fixture.send_page(lane, &[(1095, lane, report_safe(2)), (1098, lane, report_flying(2))]);
+    fixture.status = create_silent_status(&[lane]);
+    assert_eq!(fixture.run_frames(2), []);
+    fixture.collector.prepare_stop(lane.into());
+    let kinds = Vec::from_iter(fixture.run_frames(1).into_iter().map(|event| event.kind));
+    assert_eq!(kinds, [SafeStateEntered, SafeStateLeft]);
+}

@@ -56,6 +56,8 @@ const MAX_TURN_INPUTS: usize = 256;
 const MAX_TURN_QUEUES: usize = 64;
 /// While receipts wait in the socket, each further command would only add its renewals.
 const MAX_BACKLOG_TURN_QUEUES: usize = 8;
+/// The processes that stop together with the gateway send their last observations with the notice of their stop.
+const FINAL_RECEIVE_DURATION: Duration = Duration::from_millis(100);
 const FINAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn read_time() -> Time {
@@ -228,6 +230,14 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
     }
 
     fn shut_down(mut self, inbox: &Inbox) -> bool {
+        let receive_deadline = Instant::now() + FINAL_RECEIVE_DURATION;
+        while self.leadership.is_some() && Instant::now() < receive_deadline {
+            std::thread::sleep(Duration::from_millis(1));
+            self.receive_datagrams();
+            let turn_work = std::mem::take(&mut self.turn_work);
+            self.serve_aircraft(turn_work, false);
+        }
+        self.store_pending_events();
         self.call_leader(Leader::shut_down);
         let deadline = Instant::now() + FINAL_COMMIT_TIMEOUT;
         // Nobody has seen what is not durable, so an early end equals a crash, which the next leader repairs.

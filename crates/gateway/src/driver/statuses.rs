@@ -155,6 +155,21 @@ impl<N: UplinkNode + Send> Driver<'_, N> {
         }
     }
 
+    /// Stores the events that the collectors still hold back for their order.
+    pub(super) fn store_pending_events(&mut self) {
+        let leadership = self.leadership.as_mut().filter(|leadership| leadership.leader.check_journal().is_ok());
+        let (Some(Leadership { leader, nodes, reporter, .. }), now) = (leadership, read_time()) else { return };
+        for (index, (node, collector)) in nodes.iter().zip(&mut reporter.collectors).enumerate() {
+            let (aircraft, uplink) = (self.links[index].node.keys.get_aircraft(), (*node).borrow());
+            if self.links[index].is_served && !self.gateway.is_retired(aircraft) {
+                let status = uplink.get_status(node.convert_to_local_ns(now.monotonic_ns));
+                let latch = leader.select_alert_latches([index]).next().expect("each aircraft has a latch");
+                let writes = collector.take_final_writes((aircraft, latch), now, (uplink, &status));
+                leader.store_refresh_writes(writes);
+            }
+        }
+    }
+
     pub(super) fn publish_leader_statuses(&mut self, statuses: Vec<TimedStatus>) {
         for status in statuses {
             let Some(index) = self.find_index(status.aircraft) else { continue };

@@ -1,0 +1,56 @@
+"""The gateway's stored data across read errors and orderly stops."""
+
+import re
+import shutil
+import signal
+import subprocess
+import time
+
+from launcher import CreateFleet, Topology, require_setup, wait_until
+from launcher.processes import run_program
+
+
+def test_restore_refuses_another_fleets_backup_after_any_read_error(start_fleet: CreateFleet) -> None:
+    """Bug 1004. Each run fails one system call on the backup or the replaced journal."""
+    other, fleet = start_fleet(Topology(subnet=78)), start_fleet(Topology())
+    other.read_output("backup", fleet.root / "backup", "--data-directory", other.machines[0].address)
+    other.stop_machines()
+    # The kill leaves a write-ahead log.
+    fleet.machines[0].kill()
+
+    def run_restore(*options: str) -> subprocess.CompletedProcess[str]:
+        shutil.rmtree(fleet.root / "copy", ignore_errors=True)
+        (fleet.root / "copy/data").mkdir(parents=True)
+        run_program("cp", "--archive", fleet.machines[0].get_data_directory("gateway"), fleet.root / "copy/data")
+        arguments = ["restore", "backup", "--data-directory", "copy"]
+        command = ["strace", "-y", "-o", "trace", *options, str(fleet.binary), *arguments]
+        return subprocess.run(command, cwd=fleet.root, capture_output=True, text=True)
+
+    require_setup("belongs to fleet" in run_restore().stderr, "expected a refusal without a fault")
+    trace = (fleet.root / "trace").read_text()
+    injections = [
+        f"inject={call}:error=EIO:when={number}"
+        for call in ("open", "openat", "pread64", "statx", "newfstatat", "fstat")
+        for number, line in enumerate(re.findall(rf"^{call}\(.*", trace, re.MULTILINE), 1)
+        if re.search("journal.sqlite|backup", line)
+    ]
+    # The log's length varies, and all of its frames are read by one loop.
+    injections = injections if len(injections) <= 100 else injections[:70] + injections[-30:]
+    require_setup(len(injections) > 10, f"the trace has only {len(injections)} calls")
+    assert [injection for injection in injections if run_restore("-e", injection).returncode == 0] == []
+
+
+def test_orderly_stop_stores_the_events_of_a_recent_safe_state(start_fleet: CreateFleet) -> None:
+    """Bug 1018."""
+    fleet = start_fleet(Topology())
+    wait_until(lambda: fleet.api.list_events(kind="started"), "the first events are stored")
+    start_ms = int(time.time() * 1000)
+    with fleet.get_process("channel:0").pause(), fleet.get_process("channel:1").pause():
+        wait_until(lambda: fleet.api.get_aircraft()["mode"] == "safe_state", "the safe state")
+    wait_until(lambda: fleet.api.get_aircraft()["mode"] == "flying", "the end of the safe state")
+    end_ms = int(time.time() * 1000)
+    fleet.stop_machines(signal.SIGINT)
+    fleet.start_machines()
+    fleet.wait_until_healthy()
+    kinds = {event["kind"] for event in fleet.api.list_events(since_ms=start_ms - 1000, until_ms=end_ms + 100)}
+    assert {"safe_state_entered", "safe_state_left"} <= kinds
