@@ -4,7 +4,8 @@
 //! with hundreds of scattered pages. Here a thread copies a long log while commits go on. The log can be reused only
 //! after a checkpoint that no commit overlapped, so the writer copies the few pages that are left.
 //!
-//! An open read transaction, of any process, keeps the log from being reused, and SQLite can't end it. The writer first
+//! An open read transaction, of any process, keeps the log from being reused, and SQLite can't end it. So do short ones that
+//! overlap, and the writer of a long log therefore pauses until those have ended. Beside a long one it first
 //! warns, and at a limit it fails as on a full disk until the reader has ended (journal/decisions/journal-bounds.md).
 //!
 //! When an fsync fails, Linux marks the pages that it could not write as clean, and the next fsync succeeds without them.
@@ -34,6 +35,11 @@ const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_LOG_PAGES: i64 = 65_536;
 /// 4 GiB. The log also takes no more than it leaves free on its disk.
 const MAX_HELD_LOG_PAGES: i64 = 16 * MAX_LOG_PAGES;
+/// 64 MiB, or a quarter of the free space. From there on the writer waits for the readers after a checkpoint.
+const MIN_WAIT_PAGES: i64 = MAX_LOG_PAGES / 4;
+/// Two searches in a row take less: one that delays the copy, and one that began meanwhile.
+const READER_TIMEOUT: Duration = Duration::from_millis(150);
+const READER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const PAGE_BYTES: u64 = gerrow_page_checksums::PAGE_BYTES as u64;
 /// Each pass copies what was committed during the one before, and so is shorter.
 const BACKGROUND_PASS_COUNT: usize = 3;
@@ -46,6 +52,9 @@ pub struct Checkpointer {
     database: Option<File>,
     last_start_time: Instant,
     is_log_held: bool,
+    /// The number of copied pages when the writer last gave up waiting for the readers, until the log is reused.
+    blocked_copied_count: Option<i64>,
+    min_wait_pages: i64,
     pub(super) max_held_pages: i64,
 }
 
@@ -61,6 +70,8 @@ impl Checkpointer {
             database: None,
             last_start_time: Instant::now(),
             is_log_held: false,
+            blocked_copied_count: None,
+            min_wait_pages: MIN_WAIT_PAGES,
             max_held_pages: MAX_HELD_LOG_PAGES,
         })
     }
@@ -111,6 +122,42 @@ impl Checkpointer {
         self.observe_result(run_checkpoint(writer, mode))
     }
 
+    /// Repeats the checkpoint `mode` until no reader uses the log, and returns whether that was within `timeout`. SQLite's own
+    /// wait is for one read lock at a time, which overlapping readers can take in turns.
+    fn wait_for_readers(&mut self, writer: &Connection, mode: &str, timeout: Duration) -> Result<bool> {
+        let (deadline, busy_timeout) = (Instant::now() + timeout, read_busy_timeout(writer)?);
+        writer.busy_timeout(Duration::ZERO)?;
+        let result = loop {
+            let result = writer.query_one(&format!("PRAGMA wal_checkpoint({mode})"), [], |row| row.get(0));
+            if result != Ok(true) || Instant::now() >= deadline {
+                break result;
+            }
+            thread::sleep(READER_POLL_INTERVAL);
+        };
+        writer.busy_timeout(busy_timeout)?;
+        let is_busy: bool = self.observe_result(result.map_err(Into::into))?;
+        self.blocked_copied_count = if is_busy { Some(count_log_pages(writer)?.1) } else { None };
+        Ok(!is_busy)
+    }
+
+    fn count_free_pages(&self) -> Result<i64> {
+        let disk = rustix::fs::statvfs(&self.path)?;
+        Ok((disk.f_bavail * disk.f_frsize / PAGE_BYTES) as i64)
+    }
+
+    /// Copies what the thread has left.
+    fn finish_checkpoint(&mut self, writer: &Connection) -> Result<()> {
+        self.run_writer_checkpoint(writer, "PASSIVE")?;
+        let (page_count, copied_count) = count_log_pages(writer)?;
+        if page_count < self.min_wait_pages.min(self.count_free_pages()? / 4) {
+            self.blocked_copied_count = None;
+        } else if self.blocked_copied_count != Some(copied_count) || copied_count == page_count {
+            // Otherwise one reader has been open since the last wait.
+            self.wait_for_readers(writer, "RESTART", READER_TIMEOUT)?;
+        }
+        Ok(())
+    }
+
     /// Fails while earlier writes can't be made durable, or the log is at its limit. Call it before each transaction.
     pub fn prepare_transaction(&mut self, writer: &Connection) -> Result<()> {
         self.rewrite_if_due(writer)?;
@@ -126,13 +173,13 @@ impl Checkpointer {
         }
         self.is_log_held = is_held;
         let mut max_pages = self.max_held_pages;
-        if is_held {
-            let disk = rustix::fs::statvfs(&self.path)?;
-            max_pages = max_pages.min((disk.f_bavail * disk.f_frsize / PAGE_BYTES) as i64);
+        if is_held || self.blocked_copied_count.is_some() {
+            max_pages = max_pages.min(self.count_free_pages()?);
         }
         if page_count > max_pages {
-            // It waits for the readers for at most the connection's busy timeout.
-            ensure!(self.run_writer_checkpoint(writer, "TRUNCATE")? == 0, self.describe_held_log(page_count));
+            self.run_writer_checkpoint(writer, "PASSIVE")?;
+            let is_empty = self.wait_for_readers(writer, "TRUNCATE", read_busy_timeout(writer)?)?;
+            ensure!(is_empty, self.describe_held_log(page_count));
         }
         Ok(())
     }
@@ -157,7 +204,7 @@ impl Checkpointer {
     /// Takes the next step, between two transactions of `writer`.
     pub fn advance_checkpoint(&mut self, writer: &Connection) -> Result<()> {
         if self.thread.as_ref().is_some_and(JoinHandle::is_finished) {
-            self.run_writer_checkpoint(writer, "PASSIVE")?;
+            self.finish_checkpoint(writer)?;
         } else if self.thread.is_none() && !self.is_rewrite_due && self.is_checkpoint_due(writer)? {
             self.last_start_time = Instant::now();
             let connection = open_connection(&self.path)?;
@@ -167,6 +214,10 @@ impl Checkpointer {
         }
         Ok(())
     }
+}
+
+fn read_busy_timeout(connection: &Connection) -> Result<Duration> {
+    Ok(Duration::from_millis(connection.pragma_query_value(None, "busy_timeout", |row| row.get::<_, u32>(0))?.into()))
 }
 
 /// Returns the number of pages in the log, and how many of them have been copied into the database.

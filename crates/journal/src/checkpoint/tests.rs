@@ -1,4 +1,4 @@
-//! Failed fsyncs. Zeros stand for what the disk holds of a page that the kernel has dropped.
+//! Readers beside the checkpoints, and failed fsyncs. Zeros stand for what the disk holds of a page that the kernel has dropped.
 
 use std::fs;
 use std::time::SystemTime;
@@ -8,7 +8,7 @@ use rusqlite::ffi;
 use super::*;
 use crate::test_support::{create_journal, fill_journal};
 use crate::verification::verify_journal;
-use crate::{JournalWriter, is_damage};
+use crate::{JournalReader, JournalWriter, is_damage};
 
 fn create_sync_error() -> anyhow::Error {
     rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_IOERR_FSYNC), None).into()
@@ -84,4 +84,70 @@ fn frame_that_the_kernel_has_evicted_stops_the_commits_and_is_never_copied() {
     assert!(is_damage(&writer.run_transaction(true, |_, _| Ok(())).unwrap_err()));
     drop((writer, reader));
     assert!(fs::read(&path).unwrap() == database);
+}
+
+fn store_next_term(writer: &mut JournalWriter) {
+    let store_term = |connection: &Connection, state: &mut crate::raft_log::ReplicaState| {
+        state.term += 1;
+        crate::raft_log::store_state(connection, state)
+    };
+    writer.run_transaction(false, store_term).unwrap();
+}
+
+/// Runs a checkpoint as if its thread had just ended, and one transaction. Returns whether that has reused the log.
+fn complete_checkpoint(writer: &mut JournalWriter) -> bool {
+    let page_count = count_log_pages(&writer.connection).unwrap().0;
+    writer.checkpointer.thread = Some(thread::spawn(|| Ok(())));
+    while writer.checkpointer.thread.is_some() {
+        writer.checkpointer.advance_checkpoint(&writer.connection).unwrap();
+    }
+    store_next_term(writer);
+    count_log_pages(&writer.connection).unwrap().0 < page_count
+}
+
+/// Bug 1011. Each read ends only after the next has begun, and a transaction follows the checkpoint at once.
+#[test]
+fn log_is_reused_beside_overlapping_readers() {
+    let (directory, mut writer, _) = create_journal();
+    writer.checkpointer.min_wait_pages = 10;
+    let (stop_sender, stop) = std::sync::mpsc::channel::<()>();
+    let (start_sender, start) = std::sync::mpsc::sync_channel(0);
+    let path = directory.path().to_owned();
+    let reading = thread::spawn(move || {
+        let readers = [(); 2].map(|()| JournalReader::open_journal(&path).unwrap());
+        let mut view = None;
+        for reader in readers.iter().cycle() {
+            let next_view = reader.begin_read().unwrap();
+            next_view.get_last_event_id().unwrap();
+            view.replace(next_view);
+            let _ = start_sender.try_send(());
+            if stop.recv_timeout(Duration::from_millis(10)) != Err(std::sync::mpsc::RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
+    });
+    let mut is_reused = || {
+        start.recv().unwrap();
+        (0..20).for_each(|_| store_next_term(&mut writer));
+        complete_checkpoint(&mut writer)
+    };
+    // A reader that gets no core for `READER_TIMEOUT` costs one checkpoint.
+    let reuse_count = (0..20).filter(|_| is_reused()).count();
+    drop(stop_sender);
+    reading.join().unwrap();
+    assert!(reuse_count >= 5, "{reuse_count} of 20 checkpoints let the log be reused");
+}
+
+#[test]
+fn writer_waits_for_a_long_reader_only_once() {
+    let (_directory, mut writer, reader) = create_journal();
+    writer.checkpointer.min_wait_pages = 0;
+    store_next_term(&mut writer);
+    let view = reader.begin_read().unwrap();
+    view.get_last_event_id().unwrap();
+    let start_time = Instant::now();
+    assert!((0..200).all(|_| !complete_checkpoint(&mut writer)));
+    assert!(start_time.elapsed() < 199 * READER_TIMEOUT);
+    drop(view);
+    assert!(complete_checkpoint(&mut writer));
 }
