@@ -2,12 +2,17 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::{Arc, LazyLock};
 
 use gerrow_api::{ApiError, Update};
 use gerrow_journal::JournalView;
 use gerrow_uplink::JournalId;
+use tokio::sync::Semaphore;
 
 use super::{Gateway, MAX_PAGE_ROWS};
+
+/// A page takes a hundred times as long as the look-up of a command, so the two have separate readers.
+static PAGE_PERMITS: LazyLock<Arc<Semaphore>> = LazyLock::new(|| Arc::new(Semaphore::new(2)));
 
 /// Says that a client has every change of one journal ID up to `event_id`. A restored backup reuses the event IDs alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,6 +74,6 @@ impl Gateway {
             let position = id.resolve_position(view)?;
             Ok((position, view.list_updates(position.event_id, MAX_PAGE_ROWS)?))
         };
-        self.read_journal(&self.0.lookup_permits, list_updates).await
+        self.read_journal(&PAGE_PERMITS, list_updates).await
     }
 }

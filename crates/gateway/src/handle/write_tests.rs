@@ -46,6 +46,8 @@ fn submit_with_replies(create_replies: fn(Command) -> Vec<MockReply>) -> ApiErro
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         gateway.0.group.view.clone().wait_for(|view| view.leader.is_some()).await.unwrap();
         assert_eq!(gateway.get_value::<u8>("operators/tokens").await, Ok(None));
+        // Bug 1013: a stream's pages use no reader that a command needs.
+        assert_eq!(gateway.list_updates(StreamId::default()).await.unwrap().1.len(), 1);
         gateway.write_command(operation, &Default::default()).await.unwrap_err()
     })
 }

@@ -19,11 +19,14 @@ use gerrow_api::{ApiError, Command, Update};
 use gerrow_record::CommandState;
 use serde::Serialize;
 use serde_json::json;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::sync::broadcast::Receiver;
-use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
+use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until, timeout};
 
 use super::access::Credential;
 use super::find_preference;
+use super::stream_runtime::move_current_task;
 use crate::Gateway;
 use crate::handle::StreamId;
 use crate::operators::Authenticator;
@@ -33,6 +36,13 @@ pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the stream checks its token again, and how old the replicas' tokens may be at that check.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(750);
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Without the first, nginx holds events back until its buffer is full. The second keeps commands off a connection that has
+/// moved to the streams' runtime.
+pub const STREAM_HEADERS: [(&str, &str); 2] = [("x-accel-buffering", "no"), ("connection", "close")];
+const CATCH_UP_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Each page of a catch-up asks the leader's driver, whose queue the commands share.
+static CATCH_UP_PERMITS: Semaphore = Semaphore::const_new(64);
 
 /// The fields of one server-sent event.
 #[derive(utoipa::ToSchema)]
@@ -50,6 +60,7 @@ struct StreamEvent {
 /// gateway restored a reverted setpoint. `aircraft` holds an `Aircraft`: each one at the start, then after each change.
 /// `event` holds a stored `AircraftEvent`. `ready` ends the catch-up, and holds `id_prefix` and `incomplete_aircraft`.
 /// With `Accept: text/event-stream`, a 429 or a 503 becomes a stream whose only event is `unavailable`.
+/// That event also ends a stream that has waited too long for its turn to catch up.
 /// With `Prefer: changes`, the stream lacks the initial `aircraft` events, and is compressed if the client accepts gzip.
 #[utoipa::path(get, path = "/v1/events",
     params(("Last-Event-ID" = Option<String>, Header, description = "Resume after this event; 0, or an ID that is not from this journal, replays every command and event")),
@@ -66,11 +77,14 @@ pub async fn stream_events(
         Some(id) => (gateway.get_group().wait_until_current().await.map(|()| id)?, Phase::Resuming),
         None => (gateway.get_last_stream_id().await?, Phase::CatchingUp),
     };
+    let command_runtime = Handle::current();
+    move_current_task().await;
     let mut keep_alive = tokio::time::interval(KEEP_ALIVE_INTERVAL);
     keep_alive.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let updates = gateway.subscribe_updates();
     let subscription = Subscription {
         gateway,
+        command_runtime,
         authenticator,
         credential,
         prefers_changes: find_preference(&headers, "changes").is_some(),
@@ -81,12 +95,18 @@ pub async fn stream_events(
         phase,
         queue: VecDeque::new(),
     };
-    let stream = Sse::new(futures_util::stream::unfold(subscription, |mut subscription| async {
-        let event = subscription.wait_for_event().await.ok()?;
-        Some((Ok::<_, ApiError>(event), subscription))
+    let stream = Sse::new(futures_util::stream::unfold(Some(subscription), async |subscription| {
+        let mut subscription = subscription?;
+        match subscription.wait_for_event().await {
+            Ok(event) => Some((Ok::<_, ApiError>(event), Some(subscription))),
+            Err(error @ ApiError::Overloaded(_)) => {
+                let event = create_event("unavailable", &json!({"error": error.to_string()}));
+                Some((Ok(event.retry(CATCH_UP_QUEUE_TIMEOUT)), None))
+            }
+            Err(_) => None,
+        }
     }));
-    // Without this header, nginx holds events back until its buffer is full.
-    Ok(([("x-accel-buffering", "no")], stream))
+    Ok((STREAM_HEADERS, stream))
 }
 
 /// A standard `EventSource` reconnects after the end of a stream, and never after a status other than 200.
@@ -116,6 +136,7 @@ enum Phase {
 
 struct Subscription {
     gateway: Gateway,
+    command_runtime: Handle,
     authenticator: Arc<Authenticator>,
     credential: Credential,
     prefers_changes: bool,
@@ -157,7 +178,11 @@ impl Subscription {
         if now >= self.next_check_time {
             if self.authenticator.requires_token() {
                 let oldest_time = now.checked_sub(TOKEN_CHECK_INTERVAL).unwrap_or(now);
-                self.authenticator.wait_until_current(oldest_time).await?;
+                // Commands queue for the same refresh, and must not wait for this task's turn.
+                let authenticator = self.authenticator.clone();
+                let refresh =
+                    self.command_runtime.spawn(async move { authenticator.wait_until_current(oldest_time).await });
+                refresh.await.map_err(|error| ApiError::Unavailable(format!("can't check tokens: {error}")))??;
             }
             self.credential.authenticate_client(&self.authenticator)?;
             self.next_check_time = now + TOKEN_CHECK_INTERVAL;
@@ -166,10 +191,14 @@ impl Subscription {
     }
 
     async fn read_changes(&mut self) -> Result<(), ApiError> {
+        let permit = timeout(CATCH_UP_QUEUE_TIMEOUT, CATCH_UP_PERMITS.acquire())
+            .await
+            .map_err(|_| ApiError::Overloaded("too many streams are catching up; resume with Last-Event-ID".into()))?;
         let recovery = self.gateway.get_recovery(None).await?;
         if self.phase != Phase::CatchingUp && recovery.pending_aircraft.is_some() {
             let phase = Phase::AwaitingRecovery(Instant::now() + RECOVERY_POLL_INTERVAL);
             if std::mem::replace(&mut self.phase, phase) == Phase::Resuming {
+                drop(permit);
                 self.updates = self.gateway.subscribe_updates();
                 self.queue_fleet().await?;
             }
@@ -182,6 +211,7 @@ impl Subscription {
         self.updates = self.gateway.subscribe_updates();
         let updates;
         (self.position, updates) = self.gateway.list_updates(self.position).await?;
+        drop(permit);
         for update in &updates {
             let Update::Command(command) = update else {
                 self.queue_update(update);

@@ -14,6 +14,7 @@ mod history;
 mod operators;
 mod refusal;
 mod routes;
+mod stream_runtime;
 mod tables;
 #[cfg(test)]
 pub mod tests;
@@ -45,9 +46,11 @@ use crate::operators::Authenticator;
 const MAX_CONNECTIONS: usize = 4096;
 /// For one address beyond loopback, so that one machine can't take every connection.
 const MAX_PEER_CONNECTIONS: usize = 512;
-/// For the journal's readers, the peers' connections and those that are being refused.
+/// For the journal's readers, the peers' connections, the reserved ones and those that are being refused.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const MAX_REFUSAL_COUNT: usize = 32;
+/// Beyond the limits, for one submission or cancellation each.
+const RESERVED_CONNECTION_COUNT: usize = 32;
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// For a request's headers. It also ends an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -70,6 +73,7 @@ pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Arc<Au
         _ => anyhow!("cannot listen on {address}: {error}"),
     })?;
     let bound_address = listener.local_addr()?;
+    stream_runtime::start_runtime()?;
     tokio::spawn(accept_connections(
         listener,
         routes::create_router(gateway, authenticator),
@@ -95,6 +99,7 @@ fn compute_connection_limit() -> Result<usize> {
 
 async fn accept_connections(listener: TcpListener, router: Router, connection_limit: usize) {
     let permits = Arc::new(Semaphore::new(connection_limit));
+    let reserved_permits = Arc::new(Semaphore::new(RESERVED_CONNECTION_COUNT));
     // Each connection holds a clone of its address's counter.
     let mut peers = HashMap::<IpAddr, Arc<()>>::new();
     let mut refusals = VecDeque::<JoinHandle<()>>::new();
@@ -116,22 +121,31 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
                 // Its descriptor is free only once the task has ended.
                 let _ = oldest.await;
             }
-            refusals.push_back(tokio::spawn(refusal::refuse_connection(stream)));
+            let (router, reserved_permits) = (router.clone(), reserved_permits.clone());
+            refusals.push_back(tokio::spawn(async move {
+                if let Some((stream, permit)) = refusal::refuse_unless_command(stream, reserved_permits).await {
+                    tokio::spawn(async move {
+                        serve_connection(stream, router, false).await;
+                        drop(permit);
+                    });
+                }
+            }));
             continue;
         };
         let (router, guards) = (router.clone(), (permit, counter.clone()));
-        tokio::spawn(async move {
-            serve_connection(stream, router).await;
+        stream_runtime::spawn_movable_task(async move {
+            serve_connection(stream, router, true).await;
             drop(guards);
         });
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router) {
+async fn serve_connection(stream: TcpStream, router: Router, is_reusable: bool) {
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT));
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    builder.keep_alive(is_reusable);
     let (withdrawal, router) = (Withdrawal::default(), TowerToHyperService::new(router));
     let connection = TokioIo::new(connection::Connection::new(stream, withdrawal.clone()));
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {

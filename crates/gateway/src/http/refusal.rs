@@ -1,10 +1,12 @@
 //! The reply to a connection beyond the limit.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
@@ -12,14 +14,17 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 4096;
 const ERROR_JSON: &str = r#"{"error":"the gateway has too many connections"}"#;
 
-/// Replies when it is dropped, so also if a later refusal ends its wait for the request.
+/// Replies when it is dropped with its stream, so also if a later refusal ends its wait for the request.
 struct PendingReply<'a> {
-    stream: &'a mut TcpStream,
+    stream: Option<&'a TcpStream>,
     request: Vec<u8>,
 }
 
 impl Drop for PendingReply<'_> {
     fn drop(&mut self) {
+        let Some(stream) = self.stream else { return };
+        // A close with unread input resets the connection.
+        let _ = stream.try_read(&mut self.request);
         let request = String::from_utf8_lossy(&self.request).to_ascii_lowercase();
         // A standard `EventSource` never reconnects after a status other than 200.
         let is_event_source =
@@ -29,21 +34,33 @@ impl Drop for PendingReply<'_> {
             false => ("503 Service Unavailable", "application/json", ERROR_JSON.to_owned()),
         };
         let headers = format!("content-type: {content_type}\r\ncontent-length: {}\r\nconnection: close", body.len());
-        let _ = SockRef::from(&*self.stream).send(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").as_bytes());
+        let _ = SockRef::from(stream).send(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").as_bytes());
     }
 }
 
-/// Reads on, since a close would reset a client that is still sending its request, before it reads the reply.
-pub async fn refuse_connection(mut stream: TcpStream) {
-    let mut reply = PendingReply { stream: &mut stream, request: Vec::with_capacity(MAX_REQUEST_BYTES) };
-    let _ = timeout(REQUEST_TIMEOUT, reply.stream.read_buf(&mut reply.request)).await;
+/// Returns the connection of a request that changes something, with one of `reserved_permits`, and refuses any other.
+pub async fn refuse_unless_command(
+    mut stream: TcpStream,
+    reserved_permits: Arc<Semaphore>,
+) -> Option<(TcpStream, OwnedSemaphorePermit)> {
+    let mut reply = PendingReply { stream: Some(&stream), request: vec![0; MAX_REQUEST_BYTES] };
+    let _ = timeout(REQUEST_TIMEOUT, stream.peek(&mut reply.request)).await;
+    let is_command = reply.request.starts_with(b"POST ") || reply.request.starts_with(b"DELETE ");
+    let permit = is_command.then(|| reserved_permits.try_acquire_owned().ok()).flatten();
+    reply.stream.take_if(|_| permit.is_some());
     drop(reply);
+    if let Some(permit) = permit {
+        return Some((stream, permit));
+    }
+    // A close would reset a client that is still sending its request, before it reads the reply.
     let _ = stream.shutdown().await;
     let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    None
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;
 
     use super::*;
@@ -59,7 +76,7 @@ mod tests {
             let (mut client, mut reply) =
                 (TcpStream::connect(listener.local_addr().unwrap()).await.unwrap(), String::new());
             client.write_all(request.as_bytes()).await.unwrap();
-            tokio::spawn(refuse_connection(listener.accept().await.unwrap().0));
+            tokio::spawn(refuse_unless_command(listener.accept().await.unwrap().0, Arc::new(Semaphore::new(1))));
             client.read_to_string(&mut reply).await.unwrap();
             assert!(reply[9..12] == *expected_status && reply.contains(expected_text), "{reply}");
         }

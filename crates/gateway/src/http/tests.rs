@@ -142,6 +142,47 @@ fn stream_ends_after_a_revocation_while_it_replays() {
     assert!(command_count < 25_000, "the replay went on for {command_count} commands");
 }
 
+/// Bug 1013. Each runtime runs its tasks in turn, so a stream on that of the commands would delay them.
+#[test]
+fn stream_goes_on_while_the_threads_of_the_commands_are_blocked() {
+    let (_directory, writer, _reader) = create_journal();
+    let ((runtime, _threads, _), address) = start_test_server(writer, true);
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    write!(stream, "GET /v1/events HTTP/1.0\r\nHost: localhost\r\nPrefer: changes\r\n\r\n").unwrap();
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(stream));
+    assert!(lines.any(|line| line.unwrap() == "event: ready"));
+    let barrier = Arc::new(std::sync::Barrier::new(runtime.metrics().num_workers() + 1));
+    for barrier in vec![barrier.clone(); runtime.metrics().num_workers()] {
+        runtime.spawn(async move { (barrier.wait(), barrier.wait()) });
+    }
+    barrier.wait();
+    // The first comment may have been sent before.
+    let comment_count = lines.map_while(Result::ok).filter(|line| line.starts_with(':')).take(2).count();
+    barrier.wait();
+    assert_eq!(comment_count, 2);
+}
+
+/// Bug 1013.
+#[test]
+fn submission_and_cancellation_are_served_beyond_the_connection_limit() {
+    let runtime = Runtime::new().unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, methods) = (listener.local_addr().unwrap(), ["GET", "POST", "DELETE"]);
+    // Each request is complete before its connection is accepted.
+    let streams = methods.map(|method| {
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        stream.write_all(format!("{method} / HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes()).unwrap();
+        stream
+    });
+    listener.set_nonblocking(true).unwrap();
+    let router = Router::new().fallback(async || "");
+    runtime.spawn(async { accept_connections(TcpListener::from_std(listener).unwrap(), router, 0).await });
+    let statuses = streams.map(|stream| std::io::read_to_string(stream).unwrap()[9..12].to_owned());
+    assert_eq!(statuses, ["503", "200", "200"]);
+}
+
 #[test]
 #[ignore = "a measurement; it writes a million commands"]
 fn measure_requests_with_a_million_commands() {

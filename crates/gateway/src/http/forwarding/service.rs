@@ -15,13 +15,14 @@ use gerrow_journal::replication::GatewayService;
 use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
 
 use crate::Gateway;
 use crate::http::MAX_CONNECTIONS;
 use crate::http::access::Credential;
+use crate::http::stream_runtime::MovableExecutor;
 
 /// Its reply is a [`GatewayState`] in postcard. A request for it has no context, which that of a client always has.
 pub const STATE_PATH: &str = "/state";
@@ -51,7 +52,7 @@ pub async fn serve_connections(gateway: Gateway, routes: Router) {
             let reply = answer_request(gateway.clone(), routes.clone(), request);
             async move { Ok::<_, Infallible>(reply.await.into_response()) }
         });
-        let server = Builder::new(TokioExecutor::new())
+        let server = Builder::new(MovableExecutor)
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 
 use super::{BufferedRequest, Forwarder};
 use crate::handle::StreamId;
-use crate::http::events::KEEP_ALIVE_INTERVAL;
+use crate::http::events::{KEEP_ALIVE_INTERVAL, STREAM_HEADERS};
 
 const ID_HEADER: &str = "last-event-id";
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
@@ -78,7 +78,7 @@ impl Forwarder {
             Some((Ok::<_, Infallible>(merger.wait_for_event().await?), merger))
         });
         let stream = Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE_INTERVAL));
-        Ok(([("x-accel-buffering", "no")], stream).into_response())
+        Ok((STREAM_HEADERS, stream).into_response())
     }
 
     async fn follow_peer(
