@@ -59,6 +59,9 @@ pub struct Session {
     /// The aligned time of the last drain.
     end_ns: i64,
     frame_periods: Vec<Period>,
+    /// For each of those, each block's frame time, and by how much that leads the one which `offset_ns` implies. A step
+    /// below `MIN_STEP_NS` leaves such a lead until the offset has followed it.
+    leads_ns: Vec<Vec<(i64, i64)>>,
     wall_period: Period,
     first_header: BlockHeader,
     last_header: BlockHeader,
@@ -102,17 +105,26 @@ impl Session {
             is_provisional: false,
         };
         let end_ns = last.end_ns.saturating_add(last_offset_ns.unwrap_or(offset_ns));
-        Self {
+        let session = Self {
             clock,
             offset_ns,
             is_ambiguous: false,
             end_ns,
             frame_periods,
+            leads_ns: Vec::new(),
             wall_period,
             first_header: first,
             last_header: last,
             group_index: 0,
-        }
+        };
+        let mut follower = session.clone();
+        let mut measure_lead = |header: &BlockHeader| {
+            follower.follow_drift(header);
+            let frame_time_ns = header.start_ns.midpoint(header.end_ns).saturating_add(header.get_offset_ns());
+            (frame_time_ns, follower.measure_lead_ns(header))
+        };
+        let leads_ns = runs.iter().map(|blocks| blocks.iter().map(|header| measure_lead(header)).collect()).collect();
+        Self { leads_ns, ..session }
     }
 
     /// For a session that began after the alignment was computed. It continues the frame time of `previous`.
@@ -129,12 +141,14 @@ impl Session {
     }
 
     pub fn follow_drift(&mut self, header: &BlockHeader) {
-        let Some(frame_offset_ns) = header.frame_offset_ns else { return };
-        let error_ns =
-            frame_offset_ns.saturating_add(self.get_shift_ns(header.start_ns)).saturating_sub(self.offset_ns);
-        if error_ns.unsigned_abs() < MAX_ERROR_NS {
+        let error_ns = self.measure_lead_ns(header);
+        if header.frame_offset_ns.is_some() && error_ns.unsigned_abs() < MAX_ERROR_NS {
             self.offset_ns = self.offset_ns.saturating_add(error_ns.clamp(-MAX_SLEW_NS, MAX_SLEW_NS));
         }
+    }
+
+    fn measure_lead_ns(&self, header: &BlockHeader) -> i64 {
+        header.get_offset_ns().saturating_add(self.get_shift_ns(header.start_ns)).saturating_sub(self.offset_ns)
     }
 
     /// Returns the aligned start of the first block that shows a frame time.
@@ -161,6 +175,10 @@ impl Session {
     /// Returns how far `later`, of the same boot, must move to continue this session's offset.
     fn measure_host_clock_error_ns(&self, later: &Self) -> i64 {
         self.end_ns.saturating_sub(self.last_header.end_ns).saturating_sub(later.offset_ns)
+    }
+
+    pub fn has_lasting_frame_time(&self) -> bool {
+        self.frame_periods.iter().any(|period| period.get_length_ns() >= MAX_PROVISIONAL_NS)
     }
 
     fn find_first_lasting_period(&self) -> Option<Period> {
@@ -303,13 +321,50 @@ fn merge_groups(sessions: &mut [Session], fixed: usize, moved: usize, distance_n
     }
 }
 
+/// Returns how far the session of `second` must move to show the frame times that it shares with `first` when that does.
+fn measure_distance_ns(sessions: &[Session], first: PeriodIndex, second: PeriodIndex) -> i64 {
+    let periods = [first, second].map(|index| get_period(sessions, index));
+    let shared_ns = periods[0].start_ns.max(periods[1].start_ns)..=periods[0].end_ns.min(periods[1].end_ns);
+    let find_lead_ns = |(session_index, period_index): PeriodIndex| {
+        let mut leads_ns = sessions[session_index].leads_ns[period_index].clone();
+        let shared_count = leads_ns.iter().filter(|(time_ns, _)| shared_ns.contains(time_ns)).count();
+        leads_ns.sort_by_key(|(time_ns, _)| time_ns.abs_diff(shared_ns.start().midpoint(*shared_ns.end())));
+        leads_ns.truncate(shared_count.max(1));
+        leads_ns.sort_by_key(|&(_, lead_ns)| lead_ns);
+        leads_ns[leads_ns.len() / 2].1
+    };
+    let shift_ns = periods[0].shift_ns.saturating_sub(periods[1].shift_ns);
+    shift_ns.saturating_sub(find_lead_ns(first)).saturating_add(find_lead_ns(second))
+}
+
+/// Returns the median of the distances that the overlaps of the same two groups give, near that of `overlaps[0]`. One
+/// overlap can be wrong by a small step that only one of its sessions has followed.
+fn find_agreed_distance_ns(sessions: &[Session], overlaps: &[(PeriodIndex, PeriodIndex)]) -> i64 {
+    let get_groups = |first: PeriodIndex, second: PeriodIndex| [first, second].map(|own| sessions[own.0].group_index);
+    let (groups, first_ns) =
+        (get_groups(overlaps[0].0, overlaps[0].1), measure_distance_ns(sessions, overlaps[0].0, overlaps[0].1));
+    let pairs = overlaps.iter().flat_map(|&(longer, shorter)| [(longer, shorter), (shorter, longer)]);
+    let mut votes = Vec::from_iter(pairs.filter(|&(first, second)| get_groups(first, second) == groups).map(|pair| {
+        let weight = get_period(sessions, pair.0).measure_overlap_ns(&get_period(sessions, pair.1)).max(1);
+        (measure_distance_ns(sessions, pair.0, pair.1), weight)
+    }));
+    votes.retain(|(distance_ns, _)| distance_ns.abs_diff(first_ns) < MAX_ERROR_NS);
+    votes.sort_unstable();
+    let mut remaining_weight = votes.iter().fold(0_i64, |sum, &(_, weight)| sum.saturating_add(weight)) / 2;
+    let median = votes.into_iter().find(|&(_, weight)| {
+        remaining_weight = remaining_weight.saturating_sub(weight);
+        remaining_weight < 0
+    });
+    median.map_or(first_ns, |(distance_ns, _)| distance_ns)
+}
+
 fn join_overlapping_groups(sessions: &mut [Session], overlaps: &[(PeriodIndex, PeriodIndex)]) {
-    for &(longer, shorter) in overlaps {
+    for (index, &(longer, shorter)) in overlaps.iter().enumerate() {
         let (fixed, moved) = (sessions[longer.0].group_index, sessions[shorter.0].group_index);
         if fixed == moved {
             continue;
         }
-        let distance_ns = get_period(sessions, longer).shift_ns.saturating_sub(get_period(sessions, shorter).shift_ns);
+        let distance_ns = find_agreed_distance_ns(sessions, &overlaps[index..]);
         // A long period outweighs the host's clock, which stands still while a virtual machine is paused.
         let is_short = get_period(sessions, shorter).get_length_ns() < MAX_PROVISIONAL_NS;
         if limit_distance_ns(sessions, fixed, moved, distance_ns).abs_diff(distance_ns) < MIN_STEP_NS
@@ -485,6 +540,27 @@ mod tests {
         for lead_s in [-2, 5] {
             assert_aligned(&[steady, &[&[(0..5, Some(0))], &[(10..12, Some(lead_s))], &[(20..30, Some(0))]]], false);
         }
+    }
+
+    /// Steps below `MIN_STEP_NS` split no period.
+    #[test]
+    fn session_is_aligned_by_the_offset_that_a_longer_one_had_at_the_time() {
+        let create_session = |host, times_s: std::ops::Range<i64>| {
+            let create_header = |time_s: i64| BlockHeader {
+                start_ns: time_s * SECOND_NS,
+                end_ns: (time_s + 1) * SECOND_NS,
+                frame_offset_ns: Some((time_s / 10 - 3).max(0) * 4 * FRAME_NS),
+                ..<_>::default()
+            };
+            let headers = Vec::from_iter(times_s.map(create_header));
+            (Session::from_headers(ClockId { host, ..<_>::default() }, &headers), headers)
+        };
+        let [(long, headers), (short, _)] = [create_session(0, 0..60), create_session(1, 52..58)];
+        let mut sessions = [long, short];
+        align_sessions(&mut sessions);
+        headers[..55].iter().for_each(|header| sessions[0].follow_drift(header));
+        let error_ns = sessions[0].offset_ns - sessions[1].offset_ns;
+        assert!(error_ns.abs() < FRAME_NS / 2, "{error_ns}");
     }
 
     /// The first host's second session overlaps the second host's third for longer than its second.

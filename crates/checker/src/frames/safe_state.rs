@@ -215,7 +215,9 @@ struct Entry {
 impl Entry {
     /// The surface computes `frame` from its last output, so only the clocks show when it really timed out.
     fn judge_time(self, context: &mut Context, last: Movement, last_stamp: Stamp, max_delay_ns: i64) {
-        let elapsed_ns = self.stamp.moment.aligned_ns.saturating_sub(last.get_boundary_ns());
+        let aligned_ns = self.stamp.moment.aligned_ns.saturating_sub(last.get_boundary_ns());
+        // The last move followed its frame's boundary, which bounds the time whatever the error of the alignment.
+        let elapsed_ns = aligned_ns.max(self.stamp.moment.measure_since_ns(last_stamp.moment).unwrap_or(i64::MIN));
         // The hosts are aligned to about a frame each, and the boundary is that of a lane's clock.
         let is_exact = last.moment.clock == self.stamp.moment.clock;
         let tolerance_ns = if is_exact { SYNC_TOLERANCE_NS } else { 3 * FRAME_NS };

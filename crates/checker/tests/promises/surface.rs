@@ -1,7 +1,7 @@
 //! The clauses that the surface's own events decide: outputs, histories, resets, safe states and setpoints.
 
-use gerrow_checker::MissStage;
 use gerrow_checker::Promise::{P1, P2, P3, P4, P5};
+use gerrow_checker::{AircraftChecker, MissStage};
 use gerrow_record::*;
 
 use crate::flight::*;
@@ -180,6 +180,26 @@ fn create_late_safe_output(time_ns: i64) -> Flight {
     flight.get_event(AIRFRAME, 1205, 1).time_ns = time_ns;
     flight.get_event(AIRFRAME, 1205, 2).time_ns = time_ns + 1000;
     flight
+}
+
+#[test]
+fn p5_safe_output_is_not_early_by_the_error_of_a_lanes_alignment() {
+    let check_flight = |entry_frame| {
+        let mut flight = create_late_safe_output(get_time_ns(entry_frame, 1));
+        flight.manifest.host_count = 2;
+        let mut events = Vec::from_iter(flight.sort_events().into_iter().map(|timed| {
+            let host = u32::from(timed.process != AIRFRAME);
+            let (clock, aligned_ns) =
+                (ClockId { host, ..<_>::default() }, timed.time_ns + i64::from(host) * 4 * FRAME_NS);
+            RecordedEvent { clock, aligned_ns, is_alignment_ambiguous: false, frame_time_ns: timed.time_ns, timed }
+        }));
+        events.sort_by_key(|event| event.aligned_ns);
+        let mut checker = AircraftChecker::new(0, gerrow_law::create_reference_law(), &flight.manifest);
+        events.into_iter().for_each(|event| checker.observe_recorded(event));
+        checker.finish_report().violations
+    };
+    assert_eq!(check_flight(1205), []);
+    assert!(check_flight(1201)[0].detail.contains("began only 39 ms"), "{:?}", check_flight(1201));
 }
 
 #[test]
