@@ -12,4 +12,9 @@ behind the aircraft's. That session was aligned before the flight. Its `moved` e
 **Cost.** Such a host that restarts in the last 5 s of a record has a gap for that time too.
 
 **Result.** The campaign's record had 1,604 violations without it, and none with it. But it also hid such a host's later restarts from the lane's clause, so
-`test_change_completes_with_a_fault_at_each_of_its_versions` got a false P4 in CI. That record passes without it. The bug is open, and a new fix must keep each restart's gap markers.
+`test_change_completes_with_a_fault_at_each_of_its_versions` got a false P4 in CI. That record passes without it.
+
+**The fix.** The same sessions are *unplaced*: those at the start of such a record that show no frame time for 5 s. Their `moved` events are ignored, and they move no other host's start. Each gap of that host is still marked,
+but where one ends at such a session, the next begins at once. On real processes, the bug showed with a wall clock that was an hour behind, and also with one that was 9 s behind.
+
+**Test.** `short_session_after_a_lost_record_ends_no_gap_and_moves_no_process`.

@@ -39,7 +39,7 @@ impl fmt::Display for Gap {
 
 pub(crate) fn describe_cause(cause: GapCause) -> &'static str {
     match cause {
-        GapCause::SizeBound => "deleted to keep the record within --max-record-mib",
+        GapCause::SizeBound => "deleted to keep the record within --max-record-mib and its disk",
         GapCause::WriteFailed => "the record's disk was full or failed",
         GapCause::HostDown => "the host was down, or has not yet written this far",
         GapCause::Damaged => "the record's files are corrupt or missing",

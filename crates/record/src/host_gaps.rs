@@ -15,6 +15,8 @@ pub struct HostGaps {
     pub resuming_hosts: BTreeSet<u32>,
     /// The simulator writes one record for all hosts, so a move changes no gap.
     pub has_one_record: bool,
+    /// See [`Self::mark_unplaced`].
+    unplaced_clocks: Vec<ClockId>,
     /// By host.
     processes: BTreeMap<u32, BTreeSet<Process>>,
     /// By host, the aligned time of its first block. A host without an entry has no record of the aircraft.
@@ -41,6 +43,13 @@ impl HostGaps {
         Self { processes, record_starts_ns, markers: markers.into(), ..Self::default() }
     }
 
+    /// Says that the session of `clock` begins a record which may lack any time before it, and that its time is unknown.
+    /// So it ends no gap, and its moves, which the other hosts record too, are left out.
+    pub fn mark_unplaced(&mut self, clock: ClockId) {
+        self.unplaced_clocks.push(clock);
+        self.open_gaps.entry(clock.host).or_insert((clock, GapCause::HostDown));
+    }
+
     /// Returns the next marker, unless it is later than `aligned_ns`.
     pub fn pop_marker(&mut self, aligned_ns: i64) -> Option<RecordedEvent> {
         self.derived_markers.pop_front().or_else(|| self.markers.pop_front_if(|marker| marker.aligned_ns <= aligned_ns))
@@ -50,24 +59,28 @@ impl HostGaps {
         !self.markers.is_empty() || !self.derived_markers.is_empty()
     }
 
-    /// Returns `event`, unless it is a whole host's marker. The markers that follow from it come next.
+    /// Returns `event`, unless it is a whole host's marker or a move of unknown time. The markers that follow from it come next.
     pub fn observe_event(&mut self, event: RecordedEvent) -> Option<RecordedEvent> {
+        let is_unplaced = self.unplaced_clocks.contains(&event.clock);
         match (&event.timed.event, event.timed.process) {
             (&Event::Unrecorded { cause, phase }, WHOLE_HOST) => {
-                match phase {
-                    FaultPhase::Start => self.open_gaps.insert(event.clock.host, (event.clock, cause)),
-                    FaultPhase::End => self.open_gaps.remove(&event.clock.host),
+                let ended = self.open_gaps.remove(&event.clock.host).map(|(_, cause)| cause);
+                let (ended, started) = match phase {
+                    FaultPhase::Start => (ended, Some(cause)),
+                    FaultPhase::End => (Some(cause), is_unplaced.then_some(GapCause::HostDown)),
                 };
-                for &process in self.processes.get(&event.clock.host).into_iter().flatten() {
-                    self.derived_markers.push_back(create_marker(
-                        &event,
-                        event.clock,
-                        process,
-                        event.timed.event.clone(),
-                    ));
+                self.open_gaps.extend(started.map(|cause| (event.clock.host, (event.clock, cause))));
+                for (cause, phase) in
+                    ended.zip(Some(FaultPhase::End)).into_iter().chain(started.zip(Some(FaultPhase::Start)))
+                {
+                    let processes = self.processes.get(&event.clock.host).into_iter().flatten();
+                    let create_own =
+                        |&process| create_marker(&event, event.clock, process, Event::Unrecorded { cause, phase });
+                    self.derived_markers.extend(processes.map(create_own));
                 }
                 return None;
             }
+            (Event::Moved { .. }, _) if is_unplaced => return None,
             (&Event::Moved { subject, host, slot_version }, _)
                 if !self.has_one_record && slot_version > self.slot_versions.get(&subject).copied().unwrap_or(0) =>
             {

@@ -91,9 +91,21 @@ impl SeriesDirectory {
         list_numbers(&self.0, "", file.get_suffix())
     }
 
+    /// Returns what stands for the [`SeriesFile::WriteFailed`] of session 0 if a full disk can't take the directory.
+    pub fn get_outer_marker_path(&self) -> PathBuf {
+        self.0.with_added_extension("write-failed")
+    }
+
+    /// Returns the sessions whose latest block could not be written. The listing of the segments reports any error.
+    pub fn list_failed_sessions(&self) -> Vec<u64> {
+        let first = self.get_outer_marker_path().exists().then_some(0);
+        first.into_iter().chain(self.list_files(SeriesFile::WriteFailed).unwrap_or_default()).collect()
+    }
+
     /// Returns the number of the first segment of a session that starts now.
     pub fn find_next_session(&self) -> u64 {
-        let used_numbers = SeriesFile::ALL.into_iter().flat_map(|file| self.list_files(file).unwrap_or_default());
-        used_numbers.max().map_or(0, |last| last + 1)
+        let files = [SeriesFile::Segment, SeriesFile::Expired].into_iter();
+        let used_numbers = files.flat_map(|file| self.list_files(file).unwrap_or_default());
+        used_numbers.chain(self.list_failed_sessions()).max().map_or(0, |last| last + 1)
     }
 }

@@ -24,6 +24,8 @@ mod segments;
 mod series;
 mod tail_number;
 mod topology;
+mod trimming;
+mod volume;
 mod writer;
 
 pub use action::{CommandAction, reference};
@@ -42,4 +44,5 @@ pub use reader::{AircraftReader, ClockId, Record, RecordedEvent};
 pub use rejection::RejectionCause;
 pub use tail_number::{AircraftName, InvalidTailNumber, TailNumber, TailNumbers};
 pub use topology::{InvalidLaneCount, Topology};
+pub use volume::Volume;
 pub use writer::{DEFAULT_MAX_RECORD_BYTES, RecordWriter};

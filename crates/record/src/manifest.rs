@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{archive_record, is_move_incomplete, list_earlier_records, list_record_entries};
 use crate::layout::{SeriesDirectory, list_recorded_aircraft};
-use crate::{FORMAT_VERSION, Process, RecordError, TailNumbers, Topology, get_record_directory};
+use crate::{FORMAT_VERSION, Process, Record, RecordError, TailNumbers, Topology, get_record_directory};
 
 /// Two copies, because no segment can be checked without one.
 const FILE_NAMES: [&str; 2] = ["manifest.json", "manifest.copy.json"];
@@ -99,6 +99,10 @@ pub struct Manifest {
     /// By aircraft, the first segment of the host's latest run, if that continued a record. From version 4 on.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sessions: BTreeMap<u32, u64>,
+    /// By aircraft, the first segment of any run after the one that has ended, or 0 if it is absent. A later run writes
+    /// blocks before it has replaced the manifest, and a reader may have read the manifest before that run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_sessions: Option<BTreeMap<u32, u64>>,
     /// The aircraft whose last session on this host ended in a crash of an earlier run.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub interrupted_aircraft: Vec<u32>,
@@ -138,6 +142,7 @@ impl Manifest {
             has_predecessor: false,
             has_user_drivers: false,
             sessions: BTreeMap::new(),
+            next_sessions: None,
             interrupted_aircraft: Vec::new(),
             restart_times_unix_ns: Vec::new(),
         }
@@ -206,6 +211,12 @@ impl Manifest {
                 self.has_predecessor = list_earlier_records(directory).is_ok_and(|records| !records.is_empty());
                 return Ok(Vec::new());
             }
+            // A run that began on a full disk has left only the markers of its failed writes.
+            Err(_) if has_only_markers(directory)? => {
+                self.has_predecessor = list_earlier_records(directory).is_ok_and(|records| !records.is_empty());
+                self.sessions = list_next_sessions(directory)?;
+                return Ok(Vec::new());
+            }
             Err(error) => error.to_string(),
             Ok((previous, error)) => {
                 match self
@@ -214,9 +225,7 @@ impl Manifest {
                 {
                     Some(field) => format!("{field} has changed"),
                     None => {
-                        let find_session =
-                            |aircraft| (aircraft, SeriesDirectory::new(directory, aircraft).find_next_session());
-                        self.sessions = list_recorded_aircraft(directory)?.into_iter().map(find_session).collect();
+                        self.sessions = list_next_sessions(directory)?;
                         self.interrupted_aircraft = previous.list_interrupted_aircraft(&self.sessions);
                         let now_ns = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64);
                         let restart_ns = previous.dropped_block_count.is_none().then_some(now_ns);
@@ -233,11 +242,28 @@ impl Manifest {
         Ok(vec![format!("starting a new flight record ({reason}); the previous one is kept in {}", earlier.display())])
     }
 
+    /// Adds the results of [`RecordWriter::list_aircraft`] and [`RecordWriter::finish_record`] at the end of a service's run.
+    ///
+    /// [`RecordWriter::list_aircraft`]: crate::RecordWriter::list_aircraft
+    /// [`RecordWriter::finish_record`]: crate::RecordWriter::finish_record
+    pub fn finish_record(&mut self, directory: &Path, recorded_aircraft: &[u32], dropped_block_count: u64) {
+        self.sessions.retain(|aircraft, _| recorded_aircraft.contains(aircraft));
+        self.interrupted_aircraft.retain(|aircraft| !recorded_aircraft.contains(aircraft));
+        self.dropped_block_count = Some(dropped_block_count);
+        self.next_sessions = list_next_sessions(directory).ok();
+    }
+
+    /// Returns whether the segment `number` of `aircraft` is of a run that began after this manifest's had ended.
+    pub(crate) fn is_of_later_run(&self, aircraft: u32, number: u64) -> bool {
+        self.next_sessions.as_ref().is_some_and(|sessions| number >= sessions.get(&aircraft).copied().unwrap_or(0))
+    }
+
     /// Returns the aircraft whose last session has ended in a crash, given each one's `next_sessions` after this run.
     fn list_interrupted_aircraft(&self, next_sessions: &BTreeMap<u32, u64>) -> Vec<u32> {
         let is_interrupted = |(aircraft, next_session): &(&u32, &u64)| {
             let has_crashed = self.dropped_block_count.is_none() && self.sessions.get(aircraft) != Some(next_session);
-            has_crashed || self.interrupted_aircraft.contains(aircraft)
+            let has_later_run = next_session.checked_sub(1).is_some_and(|last| self.is_of_later_run(**aircraft, last));
+            has_crashed || has_later_run || self.interrupted_aircraft.contains(aircraft)
         };
         next_sessions.iter().filter(is_interrupted).map(|(&aircraft, _)| aircraft).collect()
     }
@@ -301,6 +327,18 @@ impl Manifest {
         }
         Ok(manifest)
     }
+}
+
+/// Returns whether the record has no manifest and no block.
+fn has_only_markers(directory: &Path) -> Result<bool, RecordError> {
+    let is_empty = |path: &PathBuf| directory.join(path).metadata().is_ok_and(|metadata| metadata.len() == 0);
+    Ok(get_manifest_paths(directory).iter().all(|path| !path.exists())
+        && Record::list_files(directory, None)?.iter().all(is_empty))
+}
+
+fn list_next_sessions(directory: &Path) -> Result<BTreeMap<u32, u64>, RecordError> {
+    let find_session = |aircraft| (aircraft, SeriesDirectory::new(directory, aircraft).find_next_session());
+    Ok(list_recorded_aircraft(directory)?.into_iter().map(find_session).collect())
 }
 
 /// Renames the manifest file of `error`, if it exists, so that the next write does not replace it. Returns a message.

@@ -175,6 +175,10 @@ fn copy_record(source: &Path, target: &Path, is_complete: bool) -> Result<u64, R
             let [from_path, to_path] = [&from, &to].map(|series| series.get_path(SeriesFile::Segment, number));
             copy_tail(&from_path, &to_path).map_err(RecordError::from_io(&to_path))?;
         }
+        for session in from.list_failed_sessions() {
+            let path = to.get_path(SeriesFile::WriteFailed, session);
+            File::create(&path).map_err(RecordError::from_io(&path))?;
+        }
     }
     for (from_path, to_path) in get_manifest_paths(source).into_iter().zip(get_manifest_paths(target)) {
         if let Some(bytes) = fs::read(from_path).ok().filter(|bytes| fs::read(&to_path).ok().as_ref() != Some(bytes)) {

@@ -1,6 +1,7 @@
 //! Reads the record of a flight from the directories of its hosts, one aircraft at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::{InvalidData, NotFound};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -238,6 +239,10 @@ impl Record {
                     "{} is of a scenario or of other hosts and was not read; give it as DIR to read it.",
                     directory.display()
                 )),
+                // That record may be intact, and hold a violation.
+                Err(RecordError::Io { path, cause }) if ![NotFound, InvalidData].contains(&cause.kind()) => {
+                    return Err(RecordError::Io { path, cause });
+                }
                 Err(error) => self.file_errors.push(format!("{error}; that record was not read.")),
             }
         }
@@ -253,14 +258,16 @@ impl Record {
         let parts = self.hosts.get(&host).into_iter().flatten().enumerate();
         let parts = parts.map(|(index, Part { directory, manifest })| SeriesPart {
             index,
+            aircraft,
             session: manifest.sessions.get(&aircraft).copied().unwrap_or(0),
             is_interrupted: manifest.interrupted_aircraft.contains(&aircraft),
             directory: SeriesDirectory::new(directory, aircraft),
             manifest,
         });
+        let may_exist = |path: &Path| path.metadata().map_or_else(|error| error.kind() != NotFound, |own| own.is_dir());
         let is_expected =
             |manifest: &Manifest| manifest.iter_recorders(aircraft).any(|(_, own)| own == manifest.host_index);
-        parts.filter(|part| is_expected(part.manifest) || part.directory.0.is_dir()).collect()
+        parts.filter(|part| is_expected(part.manifest) || may_exist(&part.directory.0)).collect()
     }
 
     /// Returns the aligned time at which the other hosts began to fly, if the record of `host` begins later, as on a
@@ -370,12 +377,20 @@ impl Record {
         let list_own = |&host: &u32| list_sessions(host, open_blocks(&self.list_series_parts(aircraft, host)));
         let mut sessions: Vec<_> = self.hosts.keys().flat_map(list_own).collect();
         align_sessions(&mut sessions);
+        let resuming_hosts = self.list_resuming_hosts(&sessions);
+        // Until it has flown for a while, such a host may show only its first guess of the frame time.
+        let unplaced_clocks =
+            Vec::from_iter(resuming_hosts.iter().filter(|host| processes[host].is_empty()).flat_map(|&host| {
+                let own = sessions.iter().filter(move |session| session.clock.host == host);
+                own.take_while(|session| !session.has_lasting_frame_time()).map(|session| session.clock)
+            }));
+        let mut placed = sessions.clone();
+        placed.retain(|session| !unplaced_clocks.contains(&session.clock));
         // A host that got its first process in flight has missed nothing before that.
         let base_hosts = self.hosts.keys().filter(|host| !processes[host].is_empty());
         let missed_starts_ns: BTreeMap<_, _> =
-            base_hosts.filter_map(|&host| Some((host, self.find_missed_start_ns(host, &sessions)?))).collect();
-        let markers = self.list_retired_host_markers(aircraft, &sessions);
-        let resuming_hosts = self.list_resuming_hosts(&sessions);
+            base_hosts.filter_map(|&host| Some((host, self.find_missed_start_ns(host, &placed)?))).collect();
+        let markers = self.list_retired_host_markers(aircraft, &placed);
         let record_starts_ns = sessions.iter().rev().map(|own| (own.clock.host, own.get_start_ns())).collect();
         let series = processes.iter().filter_map(|(&host, processes)| {
             let parts = self.list_series_parts(aircraft, host);
@@ -389,6 +404,7 @@ impl Record {
         let series: Vec<_> = series.collect();
         let mut gaps = HostGaps::new(processes, record_starts_ns, markers);
         gaps.resuming_hosts = resuming_hosts;
+        unplaced_clocks.into_iter().for_each(|clock| gaps.mark_unplaced(clock));
         gaps.has_one_record = self.manifest.kind == FlightKind::Sim;
         AircraftReader { heads: vec![None; series.len()], series, gaps }
     }

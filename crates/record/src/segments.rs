@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use crate::block::{BlockHeader, BlockSummary, MAGIC, MAX_BLOCK_BYTES, PREFIX_BYTES, decode_header, decode_prefix};
+use crate::trimming::read_trim_offset;
 
 const SEARCH_BYTES: usize = 1 << 16;
 
@@ -29,6 +30,13 @@ pub struct Block {
     body_offset: u64,
 }
 
+impl Block {
+    /// Returns whether the size bound has deleted the body since the header was read.
+    pub fn is_trimmed(&self) -> bool {
+        read_trim_offset(&self.file) > self.body_offset
+    }
+}
+
 #[derive(Clone)]
 struct Cursor {
     file: Arc<File>,
@@ -43,8 +51,12 @@ pub struct BlockReader {
     pub errors: BTreeSet<String>,
     /// The segments that are empty or end inside a block. Only the gap that follows shows whether that is damage.
     pub truncated_indexes: BTreeSet<usize>,
-    /// Whether bytes that no crash explains were skipped since the owner last reset this.
+    /// Whether bytes that are unreadable, or that no crash explains, were skipped since the owner last reset this.
     pub has_skipped_corruption: bool,
+    /// Likewise for the start of a segment that the size bound has deleted.
+    pub has_skipped_trimmed_blocks: bool,
+    /// Whether the owner could not list all segments.
+    pub is_listing_incomplete: bool,
     segment_index: usize,
     cursor: Option<Cursor>,
 }
@@ -56,6 +68,8 @@ impl BlockReader {
             errors: BTreeSet::new(),
             truncated_indexes: BTreeSet::new(),
             has_skipped_corruption: false,
+            has_skipped_trimmed_blocks: false,
+            is_listing_incomplete: false,
             segment_index: 0,
             cursor: None,
         }
@@ -74,7 +88,7 @@ impl BlockReader {
         let size_bytes = zstd::zstd_safe::get_frame_content_size(&body).ok().flatten();
         let size_bytes = size_bytes.filter(|&size_bytes| is_intact && size_bytes <= MAX_BLOCK_BYTES as u64);
         let chunks = size_bytes.and_then(|size_bytes| zstd::bulk::decompress(&body, size_bytes as usize).ok());
-        if chunks.is_none() {
+        if chunks.is_none() && !block.is_trimmed() {
             self.report_error(block.segment_index, "has a corrupt block");
         }
         chunks
@@ -89,12 +103,20 @@ impl BlockReader {
             }
         };
         self.truncated_indexes.extend((cursor.size_bytes == 0).then_some(self.segment_index));
-        let block_offset = cursor.offset;
+        let (block_offset, mut is_trimmed) = (cursor.offset, false);
         while cursor.offset < cursor.size_bytes {
             match cursor.read_block(self.segment_index)? {
                 Ok(block) => {
                     self.cursor = Some(cursor);
                     return Ok(Some(block));
+                }
+                Err(_) if is_trimmed => {}
+                // The writer can trim a segment at any time.
+                Err(_)
+                    if let offset = read_trim_offset(&cursor.file)
+                        && offset > cursor.offset =>
+                {
+                    (cursor.offset, is_trimmed, self.has_skipped_trimmed_blocks) = (offset - 1, true, true);
                 }
                 Err(Defect::Corrupt) => {
                     self.report_error(self.segment_index, "has a corrupt block");
@@ -121,7 +143,10 @@ impl Iterator for BlockReader {
                 Err(error)
                     if error.kind() == io::ErrorKind::NotFound
                         && !self.segments[self.segment_index].path.is_symlink() => {}
-                Err(error) => self.report_error(self.segment_index, &format!("can't be read: {error}")),
+                Err(error) => {
+                    self.report_error(self.segment_index, &format!("can't be read: {error}"));
+                    self.has_skipped_corruption = true;
+                }
             }
             self.segment_index += 1;
         }

@@ -22,6 +22,7 @@ use crate::{
 pub struct SeriesPart<'a> {
     /// Among the host's records, oldest first.
     pub index: usize,
+    pub aircraft: u32,
     /// The latest session that the manifest names.
     pub session: u64,
     /// See [`Manifest::interrupted_aircraft`].
@@ -40,9 +41,11 @@ impl SeriesPart<'_> {
         newest.map_or(0, |block| block.header.first_segment).max(last_expired.map_or(0, |number| number + 1))
     }
 
-    /// Returns whether a session from `first_session` on ended with blocks that could not be written.
-    fn has_failed_write(&self, first_session: u64) -> bool {
-        self.directory.list_files(SeriesFile::WriteFailed).is_ok_and(|sessions| sessions.last() >= Some(&first_session))
+    /// Returns the manifest's count, unless `segments` show a later run, of whose end the manifest says nothing.
+    fn find_dropped_block_count(&self, segments: &[Segment]) -> Option<u64> {
+        let last = segments.iter().rfind(|segment| segment.part == self.index);
+        let has_later_run = last.is_some_and(|last| self.manifest.is_of_later_run(self.aircraft, last.number));
+        self.manifest.dropped_block_count.filter(|_| !has_later_run)
     }
 }
 
@@ -57,6 +60,7 @@ pub fn open_blocks(parts: &[SeriesPart]) -> BlockReader {
         }
     }
     let mut blocks = BlockReader::new(segments.into());
+    blocks.is_listing_incomplete = !errors.is_empty();
     blocks.errors.extend(errors);
     blocks
 }
@@ -74,7 +78,7 @@ enum Step {
     /// Report a gap, then load the block that follows it, if any.
     CrossGap(GapCause, Option<Block>),
     /// Report a block whose header is intact and whose body is not.
-    MarkDamage(RangeInclusive<i64>),
+    MarkBody(GapCause, RangeInclusive<i64>),
     Stop,
 }
 
@@ -143,9 +147,9 @@ impl<'a> SeriesReader<'a> {
             match std::mem::replace(&mut self.step, Step::ReadBlock) {
                 Step::ReadBlock => self.read_block(),
                 Step::CrossGap(cause, next) => self.cross_gap(cause, next),
-                Step::MarkDamage(span_ns) => {
-                    self.mark_gap(GapCause::Damaged, FaultPhase::Start, Some(*span_ns.start()));
-                    self.mark_gap(GapCause::Damaged, FaultPhase::End, Some(*span_ns.end()));
+                Step::MarkBody(cause, span_ns) => {
+                    self.mark_gap(cause, FaultPhase::Start, Some(*span_ns.start()));
+                    self.mark_gap(cause, FaultPhase::End, Some(*span_ns.end()));
                 }
                 Step::Stop => {
                     self.step = Step::Stop;
@@ -165,9 +169,13 @@ impl<'a> SeriesReader<'a> {
         self.late_blocks.count_block();
         let cause = next.as_ref().map_or_else(|| self.find_tail_gap(), |block| self.find_gap_before(block));
         // A crash leaves a short or zero-filled tail, and so does not explain corrupt bytes before its gap.
-        let is_corrupt = std::mem::take(&mut self.blocks.has_skipped_corruption);
-        let cause =
-            cause.map(|cause| if is_corrupt && cause == GapCause::HostDown { GapCause::Damaged } else { cause });
+        let is_corrupt = std::mem::take(&mut self.blocks.has_skipped_corruption) || self.blocks.is_listing_incomplete;
+        let is_trimmed = std::mem::take(&mut self.blocks.has_skipped_trimmed_blocks);
+        let cause = match cause {
+            Some(GapCause::HostDown | GapCause::SizeBound) if is_corrupt => Some(GapCause::Damaged),
+            Some(_) if is_trimmed && !is_corrupt => Some(GapCause::SizeBound),
+            cause => cause,
+        };
         let truncated_indexes = std::mem::take(&mut self.blocks.truncated_indexes);
         if cause == Some(GapCause::Damaged) && !is_corrupt && self.blocks.errors.len() == earlier_error_count {
             self.report_missing_blocks(truncated_indexes);
@@ -209,14 +217,27 @@ impl<'a> SeriesReader<'a> {
         self.previous.filter(|_| self.clock.part == part.index)
     }
 
+    /// Returns whether the previous block's session, or a later one before the part and session `end`, ended with blocks
+    /// that could not be written.
+    fn has_failed_write_before(&self, end: (usize, u64)) -> bool {
+        let start = self.previous.map_or((0, 0), |previous| (self.clock.part, previous.session));
+        self.parts.iter().filter(|part| (start.0..=end.0).contains(&part.index)).any(|part| {
+            part.directory
+                .list_failed_sessions()
+                .into_iter()
+                .any(|session| (start..end).contains(&(part.index, session)))
+        })
+    }
+
     fn find_tail_gap(&self) -> Option<GapCause> {
         let Some(part) = self.parts.last() else { return Some(GapCause::HostMissing) };
         let previous = self.get_previous_in(part);
-        Some(match part.manifest.dropped_block_count {
-            _ if part.has_failed_write(previous.map_or(0, |previous| previous.session)) => GapCause::WriteFailed,
+        let dropped_block_count = part.find_dropped_block_count(&self.blocks.segments);
+        Some(match dropped_block_count {
+            _ if self.has_failed_write_before((part.index, u64::MAX)) => GapCause::WriteFailed,
             _ if previous.is_some_and(|previous| previous.is_last && previous.session >= part.session) => {
                 return (self.previous_segment_index + 1 < self.blocks.segments.len()).then_some(
-                    match part.manifest.dropped_block_count {
+                    match dropped_block_count {
                         None => GapCause::HostDown,
                         Some(_) => GapCause::Damaged,
                     },
@@ -246,22 +267,24 @@ impl<'a> SeriesReader<'a> {
         let is_earlier_record_truncated = self.previous.filter(|_| previous.is_none()).is_some_and(|last| {
             let earlier = self.get_part(self.previous_segment_index);
             (!last.is_last || last.session < earlier.session)
-                && earlier.manifest.dropped_block_count == Some(0)
+                && earlier.find_dropped_block_count(&self.blocks.segments) == Some(0)
                 && !earlier.is_interrupted
         });
         let number = self.blocks.segments[block.segment_index].number;
         let starts_segment = previous.is_none() || self.previous_segment_index != block.segment_index;
-        let failure_marker =
-            previous.map(|previous| part.directory.get_path(SeriesFile::WriteFailed, previous.session));
         let is_expired = match number {
             0 => self.previous.is_none() && is_expected && self.parts.iter().any(|part| part.find_first_kept(&[]) > 0),
             _ => starts_segment && number <= part.find_first_kept(&self.blocks.segments),
         };
         Some(if is_expired {
             GapCause::SizeBound
-        } else if !is_expected || is_truncated || is_earlier_record_truncated {
+        } else if !is_expected || is_truncated {
             GapCause::Damaged
-        } else if header.dropped_count > 0 || failure_marker.is_some_and(|path| path.exists()) {
+        } else if self.has_failed_write_before((part.index, header.session)) {
+            GapCause::WriteFailed
+        } else if is_earlier_record_truncated {
+            GapCause::Damaged
+        } else if header.dropped_count > 0 {
             GapCause::WriteFailed
         } else {
             GapCause::HostDown
@@ -333,7 +356,8 @@ impl<'a> SeriesReader<'a> {
         };
         let (_, frame_offset_ns) = self.get_offsets_ns(header.start_ns);
         if (is_selected(frame_offset_ns) || is_selected(header.get_offset_ns())) && self.queue_chunks(block).is_none() {
-            (self.step, self.watermark_ns) = (Step::MarkDamage(start_ns..=header.end_ns), i64::MAX);
+            let cause = if block.is_trimmed() { GapCause::SizeBound } else { GapCause::Damaged };
+            (self.step, self.watermark_ns) = (Step::MarkBody(cause, start_ns..=header.end_ns), i64::MAX);
         }
     }
 

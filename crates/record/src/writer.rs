@@ -14,8 +14,9 @@ use zstd::bulk::Compressor;
 use crate::archive::list_earlier_records;
 use crate::block::{BlockHeader, BlockSummary, MAX_BLOCK_BYTES, encode_block, encode_chunk, hash_id};
 use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
+use crate::trimming::{PAGE_BYTES, measure_kept_bytes, trim_segment};
 use crate::{
-    Event, FRAME_NS, Frame, Process, RecordError, TimedEvent, decode_entry, encode_entry, get_record_directory,
+    Event, FRAME_NS, Frame, Process, RecordError, TimedEvent, Volume, decode_entry, encode_entry, get_record_directory,
 };
 
 pub const DEFAULT_MAX_RECORD_BYTES: u64 = 16 << 30;
@@ -54,6 +55,8 @@ struct Series {
     /// Why the latest block could not be written.
     write_error: Option<RecordError>,
     written_bytes: u64,
+    /// The largest size so far. A lack of free space stops its growth, and does not shrink it any further.
+    peak_bytes: u64,
 }
 
 /// Writes one host's record. A write that fails drops its block, and the next block that is written marks the gap.
@@ -62,7 +65,9 @@ struct Series {
 pub struct RecordWriter {
     directory: PathBuf,
     max_bytes: u64,
-    max_series_bytes: u64,
+    /// The number of equal shares of `max_bytes`.
+    series_count: u64,
+    volume: Option<Volume>,
     series: BTreeMap<u32, Series>,
     /// The earlier records' segments of the aircraft without a series, oldest first.
     unowned_segments: VecDeque<(u32, Segment)>,
@@ -83,13 +88,23 @@ impl RecordWriter {
             max_bytes,
             unowned_segments: list_earlier_segments(directory),
             is_suspended: false,
-            max_series_bytes: max_bytes / u64::from(aircraft_count.max(1)),
+            series_count: aircraft_count.max(1).into(),
+            volume: None,
             series: BTreeMap::new(),
             compressor: Compressor::new(COMPRESSION_LEVEL).map_err(RecordError::from_io(&path))?,
             compressed: Vec::new(),
             scratch: Vec::new(),
             dropped_block_count: 0,
         })
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Bounds the record also by the free space of `volume`, until the next call.
+    pub fn set_volume(&mut self, volume: Option<Volume>) {
+        self.volume = volume;
     }
 
     /// Drops every block as a failed write, until [`Self::resume_writes`].
@@ -129,9 +144,10 @@ impl RecordWriter {
     }
 
     /// Writes what was appended for `aircraft`, if anything. Call it after draining all of the aircraft's rings, with
-    /// the host's time before the drain.
+    /// the host's time before the drain. After a failed write even an empty block is written, which marks the gap.
     pub fn write_block(&mut self, aircraft: u32, now_ns: i64) {
-        if self.series.get(&aircraft).is_some_and(|series| !series.pending.chunks.is_empty()) {
+        let is_due = |series: &Series| !series.pending.chunks.is_empty() || series.write_error.is_some();
+        if self.series.get(&aircraft).is_some_and(is_due) {
             self.store_pending(aircraft, now_ns, false);
         }
     }
@@ -154,9 +170,15 @@ impl RecordWriter {
 
     /// Returns the least time that the size bound retains of every aircraft, given that this writer has run for `elapsed`.
     pub fn estimate_retention(&self, elapsed: Duration) -> Option<Duration> {
-        let written_bytes = self.series.values().map(|series| series.written_bytes).max()?;
-        let kept_bytes = self.max_series_bytes / SEGMENTS_PER_SERIES * MIN_KEPT_SEGMENTS;
-        Duration::try_from_secs_f64(elapsed.as_secs_f64() * kept_bytes as f64 / written_bytes as f64).ok()
+        let series = self.series.values().max_by_key(|series| series.written_bytes)?;
+        let kept_bytes = self.compute_series_bound(series) / SEGMENTS_PER_SERIES * MIN_KEPT_SEGMENTS;
+        Duration::try_from_secs_f64(elapsed.as_secs_f64() * kept_bytes as f64 / series.written_bytes as f64).ok()
+    }
+
+    fn compute_series_bound(&self, series: &Series) -> u64 {
+        let size_bytes = series.sum_closed_bytes() + series.current.size_bytes;
+        let volume_bytes = self.volume.map_or(u64::MAX, |own| own.compute_series_bound(size_bytes, self.series_count));
+        volume_bytes.max(series.peak_bytes).min(self.max_bytes / self.series_count)
     }
 
     /// Returns the aircraft for which entries have been appended.
@@ -169,22 +191,26 @@ impl RecordWriter {
         if self.unowned_segments.is_empty() || self.is_suspended {
             return;
         }
-        let reserved_bytes = 2 * (self.max_series_bytes / SEGMENTS_PER_SERIES) * self.series.len() as u64;
+        let segment_bytes = self.max_bytes / self.series_count / SEGMENTS_PER_SERIES;
+        let reserved_bytes = 2 * segment_bytes * self.series.len() as u64;
         let closed = self.series.values().flat_map(|series| &series.closed);
         let segments = closed.chain(self.unowned_segments.iter().map(|(_, segment)| segment));
         let mut size_bytes = reserved_bytes + segments.map(|segment| segment.size_bytes).sum::<u64>();
-        while let Some((_, oldest)) = self.unowned_segments.pop_front_if(|_| size_bytes > self.max_bytes) {
-            size_bytes -= oldest.size_bytes;
-            oldest.expire_file();
+        while let Some((_, oldest)) = self.unowned_segments.front_mut().filter(|_| size_bytes > self.max_bytes) {
+            size_bytes -= oldest.expire_bytes(size_bytes - self.max_bytes, segment_bytes);
+            self.unowned_segments.pop_front_if(|(_, oldest)| oldest.size_bytes == 0);
         }
     }
 
     fn store_pending(&mut self, aircraft: u32, now_ns: i64, is_last: bool) {
         // Moves bring further aircraft.
-        self.max_series_bytes = self.max_series_bytes.min(self.max_bytes / self.series.len().max(1) as u64);
+        self.series_count = self.series_count.max(self.series.len() as u64);
         let Some(series) = self.series.get_mut(&aircraft) else { return };
+        series.peak_bytes = series.peak_bytes.max(series.sum_closed_bytes() + series.current.size_bytes);
+        let max_series_bytes = self.compute_series_bound(&self.series[&aircraft]);
+        let series = self.series.get_mut(&aircraft).expect("it was just found");
         if !self.is_suspended {
-            series.enforce_size_bound(self.max_series_bytes);
+            series.enforce_size_bound(max_series_bytes);
         }
         let header = series.build_header(now_ns, is_last);
         self.compressed.clear();
@@ -226,6 +252,19 @@ impl Segment {
         Ok(())
     }
 
+    /// Deletes the segment, or only its first `excess_bytes` if it was written under a larger bound than one with
+    /// `segment_bytes`. Returns how much `size_bytes` has fallen.
+    fn expire_bytes(&mut self, excess_bytes: u64, segment_bytes: u64) -> u64 {
+        let is_oversized = self.size_bytes > excess_bytes + segment_bytes + segment_bytes / 8 + 2 * PAGE_BYTES;
+        let trimmed_bytes = is_oversized.then(|| trim_segment(&self.get_path(SeriesFile::Segment), excess_bytes));
+        let freed_bytes = trimmed_bytes.and_then(Result::ok).unwrap_or_else(|| {
+            self.expire_file();
+            self.size_bytes
+        });
+        self.size_bytes -= freed_bytes;
+        freed_bytes
+    }
+
     /// Replaces the segment with the marker of its deletion. One that can't be deleted only stays readable.
     fn expire_file(&self) {
         let (segment_path, marker_path) = (self.get_path(SeriesFile::Segment), self.get_path(SeriesFile::Expired));
@@ -243,7 +282,7 @@ impl Segment {
 /// A directory that can't be listed can't be written either, and the failed writes are counted.
 fn list_segments(directory: &SeriesDirectory) -> Vec<Segment> {
     let create_segment = |number| {
-        let size_bytes = fs::metadata(directory.get_path(SeriesFile::Segment, number)).map_or(0, |file| file.len());
+        let size_bytes = measure_kept_bytes(&directory.get_path(SeriesFile::Segment, number));
         Segment { directory: directory.clone(), number, size_bytes }
     };
     directory.list_files(SeriesFile::Segment).unwrap_or_default().into_iter().map(create_segment).collect()
@@ -272,9 +311,8 @@ impl Series {
         (earlier, *unowned_segments) = unowned_segments.drain(..).partition(|(owner, _)| *owner == aircraft);
         let earlier = earlier.into_iter().map(|(_, segment)| segment);
         let (own, session) = (list_segments(&directory), directory.find_next_session());
-        let preceding = own.last().filter(|segment| segment.number + 1 == session);
-        let summary =
-            BlockSummary { preceding_bytes: preceding.map_or(0, |segment| segment.size_bytes), ..<_>::default() };
+        let preceding = fs::metadata(directory.get_path(SeriesFile::Segment, session.wrapping_sub(1)));
+        let summary = BlockSummary { preceding_bytes: preceding.map_or(0, |file| file.len()), ..<_>::default() };
         Self {
             closed: earlier.chain(own).collect(),
             current: Segment { directory, number: session, size_bytes: 0 },
@@ -282,7 +320,12 @@ impl Series {
             pending: Pending { summary, ..<_>::default() },
             write_error: None,
             written_bytes: 0,
+            peak_bytes: 0,
         }
+    }
+
+    fn sum_closed_bytes(&self) -> u64 {
+        self.closed.iter().map(|segment| segment.size_bytes).sum()
     }
 
     fn enforce_size_bound(&mut self, max_bytes: u64) {
@@ -292,19 +335,25 @@ impl Series {
                 Segment { directory: self.current.directory.clone(), number: self.current.number + 1, size_bytes: 0 };
             self.closed.push_back(std::mem::replace(&mut self.current, next));
         }
-        while self.closed.iter().map(|segment| segment.size_bytes).sum::<u64>() + 2 * segment_bytes > max_bytes {
-            let Some(oldest) = self.closed.pop_front() else { break };
-            oldest.expire_file();
+        while let excess_bytes @ 1.. = (self.sum_closed_bytes() + 2 * segment_bytes).saturating_sub(max_bytes)
+            && let Some(oldest) = self.closed.front_mut()
+        {
+            oldest.expire_bytes(excess_bytes, segment_bytes);
+            self.closed.pop_front_if(|oldest| oldest.size_bytes == 0);
         }
     }
 
     /// The marker tells a reader why the record ends, if no later block can. Without it the host seems to be down.
     fn set_write_error(&mut self, error: Option<RecordError>) {
         let get_marker_path = || self.current.directory.get_path(SeriesFile::WriteFailed, self.header.session);
+        let iter_paths = || {
+            let outer_path = (self.header.session == 0).then(|| self.current.directory.get_outer_marker_path());
+            [get_marker_path()].into_iter().chain(outer_path)
+        };
         if error.is_some() {
-            let _ = File::create(get_marker_path());
+            iter_paths().any(|path| File::create(path).is_ok());
         } else if self.write_error.is_some() {
-            let _ = fs::remove_file(get_marker_path());
+            iter_paths().for_each(|path| _ = fs::remove_file(path));
         }
         self.write_error = error;
     }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use gerrow_checker::*;
@@ -123,7 +124,12 @@ fn earlier_records_count_toward_the_size_bound() {
     flight.manifest.aircraft_count = 2;
     write_session(directory.path(), &flight, 1610..1630, 30_000, |_| {});
     let report = check_directory(directory.path());
-    assert_eq!((report.frames.applied, list_causes(&report)[0], report.violations), (20, GapCause::SizeBound, vec![]));
+    let paths = ["earlier-records/0/record", "record"].map(|path| directory.path().join(path).join("aircraft-0"));
+    let files = paths.iter().flat_map(|path| std::fs::read_dir(path).unwrap());
+    let size_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().blocks() * 512).sum();
+    assert!((30_000 * 5 / 8..=30_000).contains(&size_bytes), "{size_bytes}");
+    assert!((21..620).contains(&report.frames.applied), "{:?}", report.frames);
+    assert_eq!((list_causes(&report)[0], report.violations), (GapCause::SizeBound, vec![]));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod frames;
 mod gaps;
 mod lane_starts;
 mod lanes;
+mod removal;
 mod surface;
 mod telemetry;
 mod version_2;

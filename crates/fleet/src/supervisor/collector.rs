@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Context;
-use gerrow_record::{Event, Process, RecordWriter, TimedEvent, decode_entry, encode_entry};
+use gerrow_record::{Event, Process, RecordWriter, TimedEvent, Volume, decode_entry, encode_entry};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Ring};
 
@@ -176,6 +176,7 @@ fn write_batches(
     manifest_writer.iter_mut().for_each(|manifest_writer| manifest_writer.advance_state(&mut writer));
     for (drain_index, mut batch) in (0..DRAINS_PER_BLOCK).cycle().zip(batches) {
         manifest_writer.iter_mut().for_each(|manifest_writer| manifest_writer.advance_state(&mut writer));
+        writer.set_volume(Volume::read_status(writer.get_directory()));
         for (aircraft, process, range) in batch.chunks.drain(..) {
             aircraft_count = aircraft_count.max(aircraft.saturating_add(1)).min(MAX_AIRCRAFT_COUNT);
             writer.append_entries(aircraft, process, &batch.bytes[range]);

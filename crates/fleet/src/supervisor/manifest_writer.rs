@@ -63,9 +63,7 @@ impl ManifestWriter {
             State::Writing(thread) => drop(thread.join()),
             State::Unwritten | State::Written => {}
         }
-        self.manifest.sessions.retain(|aircraft, _| recorded_aircraft.contains(aircraft));
-        self.manifest.interrupted_aircraft.retain(|aircraft| !recorded_aircraft.contains(aircraft));
-        self.manifest.dropped_block_count = Some(dropped_block_count);
+        self.manifest.finish_record(&self.directory, &recorded_aircraft, dropped_block_count);
         self.manifest.write_file(&self.directory).unwrap_or_else(|error| log_warning(format_args!("warning: {error}")));
         dropped_block_count
     }

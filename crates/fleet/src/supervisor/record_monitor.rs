@@ -42,7 +42,7 @@ impl RecordMonitor {
         {
             let hours = retention.as_secs_f64() / 3600.0;
             log_warning(format_args!(
-                "the flight record retains the last {hours:.1} hours; --max-record-mib changes that"
+                "the flight record retains the last {hours:.1} hours; --max-record-mib and the free space limit that"
             ));
         }
     }
