@@ -56,7 +56,7 @@ impl Clocks {
         self.read_own_clock_ns(event).is_some_and(|frame_time_ns| frame_time_ns < frame.get_start_ns())
     }
 
-    fn read_own_clock_ns(&self, event: &RecordedEvent) -> Option<i64> {
+    pub fn read_own_clock_ns(&self, event: &RecordedEvent) -> Option<i64> {
         self.offsets_ns[event.timed.process.get_index()].map(|offset_ns| event.timed.time_ns.saturating_add(offset_ns))
     }
 

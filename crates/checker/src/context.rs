@@ -31,7 +31,7 @@ const MAX_LOSS: f64 = 0.01;
 const MIN_RATE_KBIT_S: f64 = 22.0;
 const MAX_FSYNC_MS: f64 = 20.0;
 /// A frame takes four hops, so a slower bus does not connect the processes.
-const MAX_BUS_DELAY_MS: f64 = 4.0;
+pub const MAX_BUS_DELAY_MS: f64 = 4.0;
 /// What a command's life must allow for resends, on top of two round trips.
 const MIN_TTL_MARGIN_MS: f64 = 1000.0;
 /// One broken aircraft must not fill the report's list.

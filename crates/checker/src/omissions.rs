@@ -5,7 +5,7 @@
 use gerrow_record::{FRAME_NS, Process, ProcessSet};
 
 use crate::Promise;
-use crate::context::Context;
+use crate::context::{Context, MAX_BUS_DELAY_MS};
 use crate::evidence::{Evidence, Subject, Vote};
 use crate::impairments::Kind;
 
@@ -53,7 +53,10 @@ fn is_sensor_connected(context: &Context, evidence: &Evidence, subject: &Subject
     let needs_remote = Process::CHANNELS.into_iter().any(|channel| is_remote(channel) && !faulty.has_any(channel));
     let mut witnesses =
         Process::CHANNELS.into_iter().zip(&evidence.votes).filter(|&(channel, _)| is_remote(channel) || !needs_remote);
-    let has_sample = |other: &Vote| other.parent == vote.parent && other.inputs.samples[index].is_some();
+    let has_sample = |other: &Vote| {
+        let is_timely = other.offset_ns.is_some_and(|offset_ns| offset_ns as f64 <= MAX_BUS_DELAY_MS * 1e6);
+        is_timely && other.parent == vote.parent && other.inputs.samples[index].is_some()
+    };
     !(impairments.find_impaired(span.clone()) | impairments.find_stalled(span)).has_any(sensor)
         && !cut_off.has_any(ProcessSet::CHANNELS)
         && (!context.has_real_network() || witnesses.any(|(_, votes)| votes.find_entry(subject, has_sample).is_some()))

@@ -45,7 +45,7 @@ pub struct AircraftChecker {
     history: History,
     frames: Frames,
     clocks: Clocks,
-    /// The sensors' clocks as of the arriving event, since samples are not delayed.
+    /// The clocks as of the arriving event, since samples and votes are not delayed.
     sensor_clocks: Clocks,
     controllers: Controllers,
     rejoins: Rejoins,
@@ -284,9 +284,12 @@ impl AircraftChecker {
     /// Returns `event`, unless it is evidence for the content of a record.
     fn store_record_evidence(&mut self, event: RecordedEvent) -> Option<RecordedEvent> {
         let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(&event));
+        let frame_time_ns = self.sensor_clocks.read_own_clock_ns(&event);
         match (event.timed.event, process.get_role()) {
             (Event::Vote { frame, digest, parent, inputs, output, .. }, Role::Channel(index)) => {
-                self.evidence.votes[index].push_entry(frame, aligned_ns, Vote { digest, parent, inputs, output });
+                let offset_ns = frame_time_ns.map(|time_ns| time_ns.saturating_sub(frame.get_start_ns()));
+                let vote = Vote { digest, parent, inputs, output, offset_ns };
+                self.evidence.votes[index].push_entry(frame, aligned_ns, vote);
             }
             (Event::Sample { frame, values }, Role::Sensor(index)) => {
                 self.evidence.samples[index].push_entry(frame, aligned_ns, Sample { values, moment });

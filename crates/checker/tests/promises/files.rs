@@ -90,6 +90,24 @@ fn p3_acknowledgement_is_judged_when_the_gateway_records_a_step_late() {
     assert!(list_details(&flight, 13)[0].contains("before it executed"));
 }
 
+/// After the output of each frame, `channel:0` votes for a record with the sample that the output left out.
+#[test]
+fn p1_sample_that_crossed_a_real_network_late_may_be_left_out() {
+    let list_violations = |offset_us| {
+        let (mut flight, complete) = (Flight::from_plan(Plan { omitted: 1200..1300, ..<_>::default() }), Flight::new());
+        for timed in complete.events.into_iter().filter(|timed| timed.process == Process::CHANNELS[0]) {
+            if let mut vote @ Event::Vote { frame: Frame(frame @ 1200..1300), .. } = timed.event {
+                let Event::Vote { digest, .. } = &mut vote else { unreachable!() };
+                *digest = create_digest(frame + 10_000);
+                flight.add_event(timed.process, frame, offset_us, vote);
+            }
+        }
+        list_details(&flight, 13)
+    };
+    assert!(list_violations(4000)[0].contains("left out the samples of the healthy sensor:2"));
+    assert_eq!(list_violations(14_000), [""; 0]);
+}
+
 #[test]
 fn lost_host_causes_no_violation_and_unchecks_only_its_actuator() {
     for (lost_host, unchecked_count) in [(0, 0), (1, 0), (3, 1000), (4, 0)] {

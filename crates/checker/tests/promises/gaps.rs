@@ -196,3 +196,34 @@ fn p4_lane_may_skip_frames_after_a_move_but_not_after_a_deployment_on_its_host()
     create_flight(1).assert_clean();
     create_flight(0).assert_violation(P4, "neither applied nor marked missed by lane:2");
 }
+
+/// Executes `drop` again in frame 1700.
+fn create_repeated_release() -> Flight {
+    let mut flight = create_service_flight();
+    for process in [Process::GATEWAY, Process::CONTROLLERS[0]] {
+        flight.add_event(process, 1650, 0, Event::Started { pid: 2 });
+    }
+    flight.add_command(&create_release("drop"), 2, 1700);
+    flight
+}
+
+#[test]
+fn p2_two_acknowledged_frames_prove_two_executions_whichever_a_gap_hides() {
+    for frames in [0..0, 1450..1550, 1650..1750, 1450..1750] {
+        let mut flight = create_repeated_release();
+        flight.add_gap(&[Process::AIRFRAME], frames.clone());
+        let report = flight.assert_violation(P2, "`drop` executed again");
+        assert_eq!((report.verdicts[&P2].violation_count, report.commands.counts.executed_twice), (1, 1), "{frames:?}");
+    }
+}
+
+#[test]
+fn p2_acknowledgement_contradicts_a_refusal_also_if_a_gap_hides_the_effect() {
+    let mut flight = create_service_flight();
+    flight.add_gap(&[Process::AIRFRAME], 1450..1550);
+    flight.add_event(Process::CLIENT, 1700, 0, Event::Acknowledged { id: create_id("drop"), frame: Frame(DROP_FRAME) });
+    flight.assert_clean();
+    let refusal = Event::Reported { id: create_id("drop"), state: CommandState::Refused, reason: String::new() };
+    flight.add_event(Process::CLIENT, 1800, 0, refusal);
+    flight.assert_violation(P2, "`drop` was acknowledged, and was reported refused");
+}
