@@ -17,7 +17,12 @@ def test_past_restart_and_safe_state_are_found_after_a_gateway_restart(fleet, pa
     page.goto(fleet.url)
     fleet.send_request("aircraft/1/commands", {"id": "turn", "action": "set-heading", "value": 130})
     os.kill(fleet.get_pid(1, "sensor:2"), signal.SIGKILL)
-    wait_until(lambda: len(fleet.send_request("aircraft/1/telemetry")["points"]) >= 5, "5 stored points")
+
+    def has_stored_setpoint() -> bool:
+        points = fleet.send_request("aircraft/1/telemetry")["points"]
+        return len(points) >= 5 and points[-2]["setpoints"]["heading_deg"] == 130
+
+    wait_until(has_stored_setpoint, "5 stored points, the last 2 with the new setpoint")
     with fleet.pause_processes(1, "channel:0", "channel:2"):
         expect(page.locator("tr[data-aircraft='1'] .badge")).to_have_text("safe state")
     gateway_pid = fleet.get_gateway_pid()
