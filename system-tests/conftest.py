@@ -1,6 +1,7 @@
 """Gives each test its own namespaces and each worker its own cores, and provides the launcher's fixtures."""
 
 import contextlib
+import gc
 import itertools
 import os
 from collections.abc import Iterator
@@ -38,6 +39,12 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
         if bug := item.get_closest_marker("open_bug"):
             is_strict = item.get_closest_marker("intermittent") is None
             item.add_marker(pytest.mark.xfail(reason=f"bug {bug.args[0]}", raises=AssertionError, strict=is_strict))
+
+
+def pytest_collection_finish() -> None:
+    """A full garbage collection of the imported modules would stall `RecordingPhysics` for most of a 100 ms window."""
+    gc.collect()
+    gc.freeze()
 
 
 @pytest.fixture(autouse=True)
