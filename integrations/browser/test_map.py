@@ -1,12 +1,36 @@
 """The map, and the plots that follow the dictionary. examples/freighter flies a route from the map."""
 
+import functools
+import json
 import random
+import threading
+from collections.abc import Callable, Iterator
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import Page, expect
 
 from browser.operations import open_aircraft, reload_page
 from fleet import Fleet, wait_until
+
+ReplaceReply = Callable[[str, object], None]
+
+
+@pytest.fixture
+def replace_reply(page: Page, tmp_path: Path) -> Iterator[ReplaceReply]:
+    """Serves `/v1/NAME` from a file. With megabytes, `route.fulfill` can exceed the console's request timeout."""
+    handler = functools.partial(SimpleHTTPRequestHandler, directory=str(tmp_path))
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+
+        def replace_reply(name: str, body: object) -> None:
+            (tmp_path / f"{name}.json").write_text(json.dumps(body))
+            url = f"http://127.0.0.1:{server.server_port}/{name}.json"
+            page.route(f"**/v1/{name}", lambda route: route.continue_(url=url))
+
+        yield replace_reply
+        server.shutdown()
 
 
 @pytest.mark.parametrize("browser_profile", ["chromium en-US", "firefox en-US"])
@@ -23,7 +47,7 @@ def test_dispatcher_finds_an_aircraft_with_no_request_beyond_the_gateway(fleet: 
     assert all(url.startswith(fleet.url) for url in urls)
 
 
-def test_click_selects_one_of_4000_aircraft(fleet: Fleet, page: Page) -> None:
+def test_click_selects_one_of_4000_aircraft(fleet: Fleet, page: Page, replace_reply: ReplaceReply) -> None:
     generator, status = random.Random(1), fleet.send_request("aircraft")["aircraft"][0]
     template = wait_until(lambda: fleet.send_request("positions")["aircraft"], "a position")[0]
     statuses = [status | {"number": number} for number in range(4000)]
@@ -34,8 +58,8 @@ def test_click_selects_one_of_4000_aircraft(fleet: Fleet, page: Page) -> None:
         for number, (latitude, longitude) in enumerate(degrees)
     ]
     positions[2] = positions[1] | {"number": 2}
-    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": statuses}))
-    page.route("**/v1/positions", lambda route: route.fulfill(json={"aircraft": positions}))
+    replace_reply("aircraft", {"aircraft": statuses})
+    replace_reply("positions", {"aircraft": positions})
     page.goto(f"{fleet.url}/#/map?search=1-2")
     expect(page.locator(".map-canvas")).to_have_attribute("aria-label", "Map of 4000 aircraft")
     expect(page.locator(".matches button").first).to_be_visible()
