@@ -32,7 +32,9 @@ use gerrow_page_checksums::store_all_checksums;
 /// The row of `replica_state` in which a backup names its gateway's index and its layout's generation. No live journal has it.
 const GATEWAY_INDEX_ROW: i64 = 3;
 
-const COPY_PREFIX: &str = ".tmp";
+/// Of the temporary copies of every release.
+const TEMPORARY_PREFIX: &str = ".tmp";
+const COPY_PREFIX: &str = ".tmp-gerrow-";
 const DAMAGED_BACKUP_MESSAGE: &str = "the file is not an intact journal";
 
 #[derive(Clone, Copy)]
@@ -57,10 +59,27 @@ pub struct BackupSummary {
 /// Copies one commit's state into a synced temporary file. Unlike SQLite's backup API, it does not restart at each commit.
 pub fn copy_database(connection: &Connection, output_directory: &Path) -> Result<NamedTempFile> {
     let copy = NamedTempFile::with_prefix_in(COPY_PREFIX, output_directory)?;
+    // On a file system without locks, `remove_abandoned_copies` removes nothing.
+    let _ = copy.as_file().lock_shared();
     connection.execute("VACUUM INTO ?", [copy.path().to_str().context("the directory's path is not UTF-8")?])?;
     store_all_checksums(copy.as_file())?;
     copy.as_file().sync_all()?;
     Ok(copy)
+}
+
+/// Deletes the copies that interrupted backups have left. A running backup locks its own before it writes to it.
+fn remove_abandoned_copies(output_directory: &Path) {
+    let is_copy = |path: &PathBuf| {
+        let suffix = path.file_name().and_then(|name| name.to_str()?.strip_prefix(COPY_PREFIX));
+        suffix.is_some_and(|suffix| suffix.chars().all(|character| character.is_ascii_alphanumeric()))
+    };
+    // A copy that stays only takes space.
+    for path in fs::read_dir(output_directory).into_iter().flatten().flatten().map(|file| file.path()).filter(is_copy) {
+        let is_abandoned = |file: File| file.metadata().is_ok_and(|file| file.len() > 0) && file.try_lock().is_ok();
+        if File::open(&path).is_ok_and(is_abandoned) {
+            let _ = ["-journal", ""].map(|suffix| fs::remove_file(add_suffix(&path, suffix)));
+        }
+    }
 }
 
 fn verify_copy(path: &Path, segment_directory: &Path) -> Result<BackupSummary> {
@@ -175,6 +194,7 @@ pub fn back_up_journal<'a>(
     ensure!(!backup_path.try_exists()?, "the output file exists; choose another name");
     let backup_path = std::path::absolute(backup_path)?;
     let output_directory = backup_path.parent().context("the output path names no file")?;
+    remove_abandoned_copies(output_directory);
     let copy = copy_journal(data_directory, output_directory)?;
     store_origin(copy.path(), Some(gateway_index))?;
     let source_directory = get_segment_directory(&data_directory.join(FILE_NAME));
@@ -182,7 +202,7 @@ pub fn back_up_journal<'a>(
         let (summary, mut connection) = (verify_copy(copy.path(), &source_directory)?, open_connection(copy.path())?);
         match segment_directory {
             _ if read_version(&connection)? < VERSION => {}
-            Some(output_directory) => copy_files(&connection, &source_directory, output_directory, false)?,
+            Some(output_directory) => copy_files(&connection, &source_directory, output_directory)?,
             None => embed_files(&mut connection, &source_directory)?,
         }
         Ok(summary)
@@ -255,7 +275,7 @@ pub fn restore_journal<'a>(
     // A killed run has left its temporary copy.
     for file in fs::read_dir(data_directory)?
         .flatten()
-        .filter(|file| file.file_name().to_string_lossy().starts_with(COPY_PREFIX))
+        .filter(|file| file.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX))
     {
         let _ = fs::remove_file(file.path());
     }

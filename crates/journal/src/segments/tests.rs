@@ -317,8 +317,14 @@ fn backup_holds_the_segments_or_adds_the_new_ones_to_their_directory() {
         assert_eq!(restore_journal(location, target.path()).unwrap().0.command_count, COMMAND_COUNT);
         assert_answers(target.path(), &expected);
     }
-    // The next backup reads no block that the first has copied.
+    // Bug 940: the next backup repairs a damaged copy.
     let path = &list_paths(source.path())[0];
+    flip_bit(&shared_directory.join(path.file_name().unwrap()), 100);
+    let location = BackupLocation { path: &output.path().join("repair"), segment_directory: Some(&shared_directory) };
+    back_up_journal(source.path(), 0, location).unwrap();
+    restore_journal(location, tempfile::tempdir().unwrap().path()).unwrap();
+
+    // It reads no block of the journal that has an intact copy.
     flip_bit(path, 100);
     let location = BackupLocation { path: &output.path().join("second"), segment_directory: Some(&shared_directory) };
     back_up_journal(source.path(), 0, location).unwrap();

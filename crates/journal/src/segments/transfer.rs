@@ -56,11 +56,11 @@ impl FileReceiver {
     }
 }
 
-/// Returns the names of the files of `segments` that `directory` has with their sizes, and if `is_verified` their digests.
-fn list_held_names(directory: &Path, segments: &[SegmentInfo], is_verified: bool) -> Result<HashSet<FileName>> {
+/// Returns the names of the files of `segments` that `directory` has intact.
+fn list_held_names(directory: &Path, segments: &[SegmentInfo]) -> Result<HashSet<FileName>> {
     let mut names = HashSet::new();
     for file in segments.iter().flat_map(SegmentInfo::iter_files) {
-        match file.open_file(directory).and_then(|open| if is_verified { open.verify_digest() } else { Ok(()) }) {
+        match file.open_file(directory).and_then(|open| open.verify_digest()) {
             Ok(()) => _ = names.insert(file.name),
             Err(error) if is_damage(&error) => {}
             Err(error) => return Err(error),
@@ -69,10 +69,10 @@ fn list_held_names(directory: &Path, segments: &[SegmentInfo], is_verified: bool
     Ok(names)
 }
 
-/// Copies the files of the journal of `connection` that `output_directory` lacks, or with `is_verified` has damaged.
-pub fn copy_files(connection: &Connection, directory: &Path, output_directory: &Path, is_verified: bool) -> Result<()> {
+/// Copies the files of the journal of `connection` that `output_directory` lacks, or has damaged.
+pub fn copy_files(connection: &Connection, directory: &Path, output_directory: &Path) -> Result<()> {
     let (segments, mut receiver) = (list_segments(connection)?, FileReceiver::new(output_directory.to_owned()));
-    let mut held_names = list_held_names(output_directory, &segments, is_verified)?;
+    let mut held_names = list_held_names(output_directory, &segments)?;
     send_files(directory, &segments, &mut held_names, |chunk| receiver.handle_chunk(chunk)).map(drop)
 }
 
@@ -103,7 +103,7 @@ pub fn extract_files(backup: &Connection, directory: Option<&Path>, output_direc
     } else if let Some(directory) = directory
         && lacks_embedded_files(backup)?
     {
-        copy_files(backup, directory, output_directory, true)?;
+        copy_files(backup, directory, output_directory)?;
     }
     Ok(())
 }

@@ -267,3 +267,15 @@ fn failed_build_and_repeated_restore_leave_no_temporary_file() {
     paths.sort();
     assert_eq!(paths, [path, target.path().join("restored-backup")]);
 }
+
+/// Bug 1064.
+#[test]
+fn backup_removes_the_copy_of_an_interrupted_backup_and_not_that_of_a_running_one() {
+    let ((source, writer, _reader), output) = (create_journal(), tempfile::tempdir().unwrap());
+    let create_copy = || super::super::backup::copy_database(&writer.connection, output.path()).unwrap();
+    let (abandoned_path, running) = (create_copy().keep().unwrap().1, create_copy());
+    let other_path = output.path().join(".tmpAbc123");
+    fs::write(&other_path, "another program's file").unwrap();
+    back_up_journal(source.path(), 0, &output.path().join("backup")).unwrap();
+    assert_eq!([&*abandoned_path, running.path(), &other_path].map(Path::exists), [false, true, true]);
+}
