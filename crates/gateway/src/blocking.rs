@@ -1,5 +1,12 @@
 //! Blocking work inside a task.
 
+/// At the limit of threads, Tokio queues blocking work if its pool has a thread, and otherwise panics, which ends the calling
+/// task for good. So the start fails instead. The telemetry's work in each second then keeps a thread from expiring.
+pub fn start_first_thread() -> anyhow::Result<()> {
+    let result = std::panic::catch_unwind(|| drop(tokio::task::spawn_blocking(|| ())));
+    result.map_err(|_| anyhow::anyhow!("cannot start a thread; raise `ulimit -u` (TasksMax= under systemd)"))
+}
+
 /// Runs `work` on this thread, while another takes over its tasks. The runtime can shut down meanwhile, after which a timer
 /// would panic. The task therefore yields afterwards, and a runtime that has shut down drops it there.
 pub async fn run_blocking<T>(work: impl FnOnce() -> T) -> T {

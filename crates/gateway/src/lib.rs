@@ -124,6 +124,7 @@ pub fn run_gateway<N: UplinkNode + Send>(
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("api").enable_all().build()?;
     let _context = runtime.enter();
+    blocking::start_first_thread()?;
     if let Some(changes) = config.changes.take() {
         changes::start_service(
             &gateway,
