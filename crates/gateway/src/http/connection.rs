@@ -6,6 +6,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -32,18 +33,21 @@ pub struct Connection {
     stream: TcpStream,
     phase: Phase,
     withdrawal: Withdrawal,
+    /// The handler of a request holds a clone. A flush does not show that none runs: it may be that of an earlier pipelined
+    /// request's reply, or of `100 Continue`.
+    handler_counter: Arc<()>,
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream, withdrawal: Withdrawal) -> Self {
-        Self { stream, phase: Phase::Idle, withdrawal }
+    pub fn new(stream: TcpStream, withdrawal: Withdrawal, handler_counter: Arc<()>) -> Self {
+        Self { stream, phase: Phase::Idle, withdrawal, handler_counter }
     }
 }
 
 impl AsyncRead for Connection {
     /// Withholds the end of the input, on which the server drops the request, until the reply is written or a reset comes.
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (Self { stream, phase, withdrawal }, old_length) = (self.get_mut(), buffer.filled().len());
+        let (Self { stream, phase, withdrawal, handler_counter }, old_length) = (self.get_mut(), buffer.filled().len());
         ready!(Pin::new(&mut *stream).poll_read(context, buffer))?;
         let is_end = buffer.filled().len() == old_length;
         if is_end {
@@ -51,7 +55,7 @@ impl AsyncRead for Connection {
         }
         loop {
             match phase {
-                Phase::Idle if !is_end => *phase = Phase::AwaitingReply,
+                Phase::Idle if !is_end || Arc::strong_count(handler_counter) > 1 => *phase = Phase::AwaitingReply,
                 Phase::AwaitingReply if is_end => {
                     ready!(Pin::new(&mut *stream).poll_write(context, REPLY_PREFIX))?;
                     *phase = Phase::Probing(tokio::time::interval(RESET_POLL_INTERVAL));
@@ -103,6 +107,28 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(30);
     /// More than the sockets' buffers hold.
     const BODY_BYTES: usize = 16 << 20;
+
+    /// Bug 1045.
+    #[test]
+    fn half_closed_client_gets_the_replies_to_pipelined_requests_and_after_100_continue() {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let router = Router::new().fallback(async |_: String| tokio::time::sleep(Duration::from_millis(100)).await);
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let address = listener.local_addr().unwrap();
+        runtime.spawn(crate::http::accept_connections(listener, router, 2));
+        for (header, request_count) in [("", 3), ("Expect: 100-continue\r\n", 1)] {
+            let mut stream = std::net::TcpStream::connect(address).unwrap();
+            stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+            let request = format!("POST / HTTP/1.1\r\nHost: localhost\r\n{header}Content-Length: 2\r\n\r\n{{}}");
+            stream.write_all(request.repeat(request_count).as_bytes()).unwrap();
+            stream.shutdown(Shutdown::Write).unwrap();
+            let replies = std::io::read_to_string(stream).unwrap();
+            let heads =
+                Vec::from_iter(replies.split_terminator("\r\n\r\n").filter(|&head| head != "HTTP/1.1 100 Continue"));
+            assert!(heads.iter().all(|head| head.starts_with("HTTP/1.1 200 OK")), "{replies}");
+            assert_eq!(heads.len(), request_count, "{replies}");
+        }
+    }
 
     #[test]
     fn half_closed_client_gets_its_reply_and_the_request_of_a_closed_one_ends() {

@@ -28,6 +28,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use axum::Router;
 use axum::http::HeaderMap;
+use futures_util::FutureExt;
 use gerrow_journal::inbox::Withdrawal;
 use gerrow_runtime::print_warning;
 use hyper::server::conn::http1;
@@ -147,10 +148,13 @@ async fn serve_connection(stream: TcpStream, router: Router, is_reusable: bool) 
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     builder.keep_alive(is_reusable);
     let (withdrawal, router) = (Withdrawal::default(), TowerToHyperService::new(router));
-    let connection = TokioIo::new(connection::Connection::new(stream, withdrawal.clone()));
+    let handler_counter = Arc::new(());
+    let weak_counter = Arc::downgrade(&handler_counter);
+    let connection = TokioIo::new(connection::Connection::new(stream, withdrawal.clone(), handler_counter));
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(withdrawal.clone());
-        router.call(request)
+        let guard = weak_counter.upgrade();
+        router.call(request).inspect(|_| drop(guard))
     });
     // An error is the peer's, and concerns only this connection.
     let _ = builder.serve_connection(connection, service).await;
