@@ -131,6 +131,17 @@ def test_confirmation_names_an_execution_by_another_client(fleet, page):
     expect(page.get_by_role("dialog")).to_contain_text("s ago (elsewhere, by loopback)")
 
 
+def test_confirmation_names_an_execution_behind_a_page_of_refusals(fleet, page):
+    """Bug 1043."""
+    fleet.send_request("aircraft/0/commands?wait_ms=20000", {"id": "elsewhere", "action": "release-cargo"})
+    for index in range(50):
+        body = {"id": f"expired-{index}", "action": "release-cargo", "issued_at_ms": 1}
+        assert fleet.send_request("aircraft/0/commands?wait_ms=20000", body)["state"] == "refused"
+    open_aircraft(page, fleet.url)
+    get_release_button(page).click()
+    expect(page.get_by_role("dialog")).to_contain_text("s ago (elsewhere, by loopback)")
+
+
 @in_both_browsers
 def test_pending_command_is_offered_only_to_the_operator_who_sent_it(stopped_fleet, page):
     fleet = stopped_fleet

@@ -10,6 +10,7 @@ import { pollUntilAborted } from "./polling.js";
 const EXAMINED_COMMAND_COUNT = 50;
 const HISTORY_PERIOD_MS = 500;
 const INCOMPLETE_NOTICE = "The aircraft's history is incomplete; an earlier execution may be missing.";
+const SEARCHING_NOTICE = "Older commands are still being searched; an earlier execution may be missing.";
 
 /** @typedef {import("./api.js").Outcome & {id: string}} EarlierCommand */
 
@@ -33,6 +34,31 @@ function describeEarlierCommands(commands) {
   return sentences.join(" ");
 }
 
+/** Returns a function that reads the latest commands with the target of `request`. If those have no execution, each call
+ * also searches one page of the executions, until it has found the latest or there is none.
+ * @param {number} aircraft @param {import("./actions.js").Request} request */
+function createHistoryReader(aircraft, request) {
+  const query = { aircraft, action: request.action, limit: EXAMINED_COMMAND_COUNT };
+  /** @type {import("./api.js").Command | undefined} */
+  let execution;
+  /** @type {number | null | undefined} null after the last page */
+  let before;
+  return async () => {
+    const page = await searchHistory(query);
+    const commands = page.commands.filter((command) => hasSameTarget(command, request));
+    execution = commands.find(({ state }) => state === "executed") ?? execution;
+    let notice = "";
+    if (!execution && page.next !== null && before !== null) {
+      const executions = await searchHistory({ ...query, state: "executed", ...(before && { before }) });
+      execution = executions.commands.find((command) => hasSameTarget(command, request));
+      if (page.incomplete_aircraft.length === 0) before = executions.next;
+      if (!execution && executions.next !== null) notice = SEARCHING_NOTICE;
+    }
+    if (execution && !commands.includes(execution)) commands.push(execution);
+    return { commands, notice: page.incomplete_aircraft.length > 0 ? INCOMPLETE_NOTICE : notice };
+  };
+}
+
 /** Returns whether the operator confirmed the command.
  * @param {import("./submissions.js").SubmissionStore} store @param {number} aircraft
  * @param {import("./actions.js").Request} request @param {string} id */
@@ -53,23 +79,16 @@ export async function confirmHazard(store, aircraft, request, id) {
   const knownIds = new Set([id, ...ownCommands.map((command) => command.id)]);
   const controller = new AbortController();
 
+  const readHistory = createHistoryReader(aircraft, request);
+
   async function refreshNotice() {
-    const query = { aircraft, action, limit: EXAMINED_COMMAND_COUNT };
-    const { commands, failure, isIncomplete } = await searchHistory(query).then(
-      (page) => ({
-        commands: page.commands.filter((command) => hasSameTarget(command, request)),
-        failure: "",
-        isIncomplete: page.incomplete_aircraft.length > 0,
-      }),
-      (error) => ({
-        commands: [],
-        failure: `The history could not be checked: ${getMessage(error)}.`,
-        isIncomplete: false,
-      }),
-    );
+    const { commands, notice: historyNotice } = await readHistory().catch((error) => ({
+      commands: null,
+      notice: `The history could not be checked: ${getMessage(error)}.`,
+    }));
     if (controller.signal.aborted) return;
-    failureNotice.textContent = isIncomplete ? INCOMPLETE_NOTICE : failure;
-    if (failure) return;
+    failureNotice.textContent = historyNotice;
+    if (!commands) return;
     const absentOwnCommands = ownCommands.filter((own) => commands.every((command) => command.id !== own.id));
     notice.textContent = describeEarlierCommands([...commands, ...absentOwnCommands].filter(isOther));
     // What the operator has typed so far did not take these commands into account.
