@@ -8,6 +8,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Aircraft {{ $labels.aircraft }} is in the safe state, is unreachable, or has lost an actuator or its command history
+      # A critical condition can begin and end between two scrapes.
+      - alert: AircraftAlertUnacknowledged
+        expr: max by (aircraft) (gerrow_aircraft_unacknowledged_alert) == 1 unless max by (aircraft) (gerrow_aircraft_alert_level) == 2
+        labels: { severity: page }
+        annotations:
+          summary: Aircraft {{ $labels.aircraft }} had a critical alert, which no operator has acknowledged
       - alert: AircraftRedundancyLost
         expr: max by (aircraft) (gerrow_aircraft_alert_level) == 1
         for: 10s

@@ -11,6 +11,15 @@ tests:
         eval_time: 5s
         exp_samples: [{ labels: '{alertname="AircraftCritical"}', value: 1 }]
       - { expr: *firing, eval_time: 10s, exp_samples: [] }
+  - name: a critical alert between two scrapes pages until it is acknowledged, and a current one pages once
+    interval: 5s
+    input_series:
+      - { series: 'gerrow_aircraft_alert_level{aircraft="0"}', values: 0 0 2 0 }
+      - { series: 'gerrow_aircraft_unacknowledged_alert{aircraft="0"}', values: 0 1 1 0 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 5s, exp_samples: [{ labels: '{alertname="AircraftAlertUnacknowledged"}', value: 1 }] }
+      - { expr: *firing, eval_time: 10s, exp_samples: [{ labels: '{alertname="AircraftCritical"}', value: 1 }] }
+      - { expr: *firing, eval_time: 15s, exp_samples: [] }
   - name: what several replicas report fires once
     interval: 5s
     input_series:
