@@ -74,14 +74,16 @@ pub fn describe_condition(
     (kind, format!("{} {predicate}", format_process(topology, subject)))
 }
 
-/// Names the processes of the first stage of a frame that lacks its quorum.
+/// Names the processes of the first stage of a frame that lacks its quorum. Fewer faults are tolerated, and explain nothing.
 pub fn explain_missed_frames(topology: Topology, absent: ProcessSet, failing: ProcessSet) -> Option<String> {
+    if ((ProcessSet::SENSORS | ProcessSet::COMPUTERS) & !absent).is_empty() {
+        return Some("every sensor and computer was stopped or silent".into());
+    }
     let stages = [
         (ProcessSet::SENSORS, 3, "no healthy sensor"),
         (ProcessSet::LANES, topology.get_lane_majority(), "too few running lanes"),
         (ProcessSet::CHANNELS, 2, "fewer than two healthy channels"),
         (ProcessSet::CONTROLLERS, 2, "no healthy controller"),
-        (ProcessSet::COMPUTERS | ProcessSet::LANES, 1, "no voted output in time"),
     ];
     let has_failed = |&(members, min_count, _): &(ProcessSet, usize, _)| {
         ((absent | failing) & members).count_members() as usize >= min_count

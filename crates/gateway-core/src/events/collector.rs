@@ -88,6 +88,16 @@ impl Source {
         self.pending.push_back(Pending { observation, next_position: self.position, discarded_count, received_ns });
     }
 
+    /// A process reports its `boot` in the `frame` in which its clock is synchronized. Earlier observations have the time of its
+    /// machine's wall clock.
+    fn date_unsynchronized_observations(&mut self, boot: BootId, frame: Frame) {
+        let is_unsynchronized = |pending: &&mut Pending| {
+            pending.next_position.is_some_and(|(own_boot, _)| own_boot == boot)
+                && pending.observation.change == ObservedChange::Switchover
+        };
+        self.pending.iter_mut().filter(is_unsynchronized).for_each(|pending| pending.observation.frame = frame);
+    }
+
     /// Returns the time from which on observations are still to be fetched.
     fn find_backlog_start_ns(&self, now_ns: i64) -> Option<i64> {
         let has_backlog = self.backlog_ns.is_some_and(|backlog_ns| now_ns - backlog_ns <= HEARTBEAT_TIMEOUT_NS);
@@ -188,6 +198,9 @@ impl Collector {
         for (index, &observation) in (page.first_index..end_index).zip(&page.observations) {
             if index >= next_index {
                 source.position = Some((boot, index + 1));
+                if (observation.subject, observation.change) == (process, ObservedChange::Booted(boot)) {
+                    source.date_unsynchronized_observations(boot, observation.frame);
+                }
                 source.add_pending(observation, std::mem::take(&mut discarded_count), now_ns);
             }
         }

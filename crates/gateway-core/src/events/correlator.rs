@@ -168,6 +168,12 @@ impl Correlator {
                     findings.push(Finding { frame, kind: EventKind::Restarted, process: Process::AIRFRAME, cause });
                 }
             }
+            // A channel without samples has no vote to send. The gateway reports one that stops meanwhile.
+            ObservedChange::Entered(Condition::Silent)
+                if matches!((observer.get_role(), subject.get_role()), (Role::Controller(_), Role::Channel(_)))
+                    && Process::SENSORS.into_iter().all(|subject| {
+                        self.confirmed.contains(&Key { condition: Condition::Silent, subject, controller: None })
+                    }) => {}
             ObservedChange::Entered(condition) => {
                 if condition == Condition::Silent && self.merge_late_silence(topology, observer, observation, findings)
                 {

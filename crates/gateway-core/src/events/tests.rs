@@ -610,3 +610,40 @@ fn stop_stores_the_pending_observations_and_not_the_silence_of_the_stopped_proce
     let kinds = Vec::from_iter(fixture.run_frames(1).into_iter().map(|event| event.kind));
     assert_eq!(kinds, [SafeStateEntered, SafeStateLeft]);
 }
+
+/// Bug 1053. The sensors' heartbeats go on, as when the physics stops.
+#[test]
+fn sensors_without_samples_stay_silent_and_their_channels_are_not() {
+    let mut fixture = Fixture::new(Topology::ONE_LANE);
+    let report_silences = |fixture: &mut Fixture, frame, change| {
+        for channel in CHANNELS {
+            fixture.send_page(channel, &Process::SENSORS.map(|sensor| (frame, sensor, change)));
+        }
+        for controller in CONTROLLERS {
+            fixture.send_page(controller, &CHANNELS.map(|channel| (frame + 1, channel, change)));
+        }
+        Vec::from_iter(fixture.run_frames(300).into_iter().map(|event| (event.kind, event.process)))
+    };
+    assert_eq!(
+        report_silences(&mut fixture, 990, Entered(Silent)),
+        Process::SENSORS.map(|sensor| (EventKind::Silent, sensor))
+    );
+    assert_eq!(report_silences(&mut fixture, 1290, Left(Silent)), Process::SENSORS.map(|sensor| (Recovered, sensor)));
+}
+
+/// Bugs 1054 and 1055.
+#[test]
+fn safe_state_is_blamed_neither_on_a_tolerated_channel_nor_on_the_sensors_of_a_stopped_aircraft() {
+    let explain = |absent| causes::explain_missed_frames(Topology::ONE_LANE, absent, Default::default());
+    assert_eq!(explain(CHANNELS[0].into()), None);
+    let cause = explain(Topology::ONE_LANE.iter_onboard().collect());
+    assert_eq!(cause.as_deref(), Some("every sensor and computer was stopped or silent"));
+}
+
+/// Bug 1056.
+#[test]
+fn switchover_before_the_clock_is_synchronized_gets_the_time_of_the_boot() {
+    let (mut fixture, controller) = (Fixture::new(Topology::ONE_LANE), CONTROLLERS[0]);
+    fixture.send_page(controller, &[(5, controller, ObservedChange::Switchover), (995, controller, Booted(BOOT))]);
+    assert_eq!(Vec::from_iter(fixture.run_frames(200).into_iter().map(|event| event.frame)), [Some(995); 2]);
+}
