@@ -190,7 +190,8 @@ impl Port {
         for raw_frame in self.reassembler.add_datagram(arrival.address.remote, datagram) {
             match self.codec.decode_frame(&raw_frame) {
                 Ok(received) => {
-                    let client_index = self.register_client(now, arrival.address, &get_status);
+                    let is_ping_answer = matches!(&received.content, Content::Ping(ping) if ping.target_system != 0);
+                    let client_index = self.register_client(now, arrival.address, is_ping_answer, &get_status);
                     frames.extend(self.handle_message(now, arrival, client_index, received));
                 }
                 // A client advances its timestamp to that of any signed message, so its retry is accepted.
@@ -252,6 +253,7 @@ impl Port {
         &mut self,
         now: Duration,
         address: ClientAddress,
+        is_ping_answer: bool,
         get_status: impl Fn() -> Option<AircraftDetail>,
     ) -> usize {
         if let Some(index) = self.clients.iter().position(|client| client.address == address) {
@@ -262,8 +264,11 @@ impl Port {
         self.clients.truncate(MAX_CLIENT_COUNT - 1);
         self.clients.push(Client { address, last_message_time: now, links: Vec::new(), sequence: 0 });
         self.send_heartbeat(address, get_status());
-        let ping = self.create_ping(now);
-        self.send_messages(address, &[ping]);
+        // Above the limit, a client is evicted before its answer arrives, and would get a `PING` for each answer.
+        if !is_ping_answer {
+            let ping = self.create_ping(now);
+            self.send_messages(address, &[ping]);
+        }
         self.clients.len() - 1
     }
 

@@ -90,6 +90,31 @@ fn ping_is_answered_and_the_port_numbers_its_own() {
     assert_eq!(setup.client.pings[1], PING_DATA { target_system: 255, target_component: 190, ..request });
 }
 
+/// Bug 1066.
+#[test]
+fn answers_to_pings_cause_no_further_pings_above_the_client_limit() {
+    let (mut gateway, now) = (Setup::new(None).gateway, Duration::ZERO);
+    let mut clients = Vec::from_iter((0..24).map(|_| Client::new(255, None)));
+    for (udp_port, client) in (0..).zip(&mut clients) {
+        gateway.handle_datagram(0, udp_port, &client.encode_heartbeat(now));
+    }
+    let answer_counts = [(); 2].map(|()| {
+        gateway.advance_time(10);
+        for sent in gateway.take_datagrams() {
+            clients[usize::from(sent.udp_port)].handle_datagram(now, &sent.bytes);
+        }
+        let mut answer_count = 0;
+        for (udp_port, client) in (0..).zip(&mut clients) {
+            for answer in client.answer_pings(now) {
+                gateway.handle_datagram(0, udp_port, &answer);
+                answer_count += 1;
+            }
+        }
+        answer_count
+    });
+    assert_eq!(answer_counts, [24, 0]);
+}
+
 #[test]
 fn rearm_and_malformed_tickets_are_denied() {
     let mut setup = Setup::new(None);
