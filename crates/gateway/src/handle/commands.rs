@@ -51,10 +51,12 @@ impl Gateway {
     pub async fn cancel_command(&self, id: &CommandId, operator: &Operator) -> Result<Command, ApiError> {
         let command = self.find_row(id, None).await?;
         operator.authorize_action(command.action)?;
+        // An earlier cancellation may have lost its race, and set `cancel_requested`.
+        let had_executed = command.state == CommandState::Executed;
         let operation =
             Operation::Cancel { target: Target::from(&command), id: command.id, operator: operator.name.clone() };
         let command = self.write_command(operation, &Withdrawal::default()).await?;
-        if command.state == CommandState::Executed && !command.cancel_requested {
+        if had_executed || command.state == CommandState::Executed && !command.cancel_requested {
             return Err(ApiError::Conflict(format!("command {:?} has already executed", id.as_str())));
         }
         Ok(command)

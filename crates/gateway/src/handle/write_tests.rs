@@ -101,3 +101,28 @@ fn submission_is_not_dated_before_the_replica_has_the_common_clock() {
     let result = tokio::runtime::Runtime::new().unwrap().block_on(submission);
     assert!(matches!(result, Err(ApiError::Unavailable(_))), "{result:?}");
 }
+
+/// Bug 1067. The driver's reply is that for a command whose first cancellation has lost its race.
+#[test]
+fn repeated_cancellation_of_an_executed_command_gets_409() {
+    let ((directory, mut writer, reader), (driver, inbox)) = (create_journal(), create_inbox().unwrap());
+    fill_journal(&mut writer, 1);
+    let stored = reader.begin_read().unwrap().list_changes(0, 1).unwrap().remove(0);
+    let id = stored.id.clone();
+    std::thread::spawn(move || {
+        for input in inbox.queue {
+            if let Input::Request { request, .. } = input {
+                let _ = request.reply.send(Ok(Reply::Found(Command { cancel_requested: true, ..stored.clone() })));
+            }
+        }
+    });
+    let (group, _threads) = start_replica(Membership::default(), writer, driver).unwrap();
+    let law = gerrow_law::create_reference_law().get_description().clone();
+    let gateway = Gateway::new(0..1, std::iter::empty(), Default::default(), law, directory.path().into(), group);
+    let operator = Operator { name: "day".into(), rights: crate::operators::Rights::Hazardous };
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        gateway.0.group.view.clone().wait_for(|view| view.leader.is_some()).await.unwrap();
+        gateway.cancel_command(&id, &operator).await
+    });
+    assert!(matches!(result, Err(ApiError::Conflict(_))), "{result:?}");
+}
