@@ -1,5 +1,6 @@
 """What HTTP clients and the command line see across a gateway's restarts and outages."""
 
+import contextlib
 import http.client
 import itertools
 import json
@@ -8,9 +9,11 @@ import time
 import urllib.error
 import urllib.request
 
+import pytest
+
 from launcher import CreateFleet, Fleet, Topology
 from launcher.api import Api
-from launcher.processes import wait_until
+from launcher.processes import require_setup, wait_until
 from launcher.topology import HTTP_PORT
 
 
@@ -102,3 +105,19 @@ def test_command_line_uses_every_gateway_of_its_urls(start_fleet: CreateFleet) -
     assert [aircraft["number"] for aircraft in json.loads(fleet.read_output("status", *options))["aircraft"]] == [0, 1]
     commands = json.loads(fleet.read_output("uplink", "all", "set-heading", "5", *options))["commands"]
     assert [(command["aircraft"], command["state"]) for command in commands] == [(0, "executed"), (1, "executed")]
+
+
+@pytest.mark.open_bug(1065)
+@pytest.mark.intermittent
+def test_steady_slow_reader_stays_connected(start_fleet: CreateFleet) -> None:
+    """LIM-3. The client reads 15 kB a second, and its kernel reopens the window only after about 128 kB."""
+    fleet = start_fleet(Topology())
+    with socket.create_connection((fleet.api.address, HTTP_PORT), 10) as client:
+        client.sendall(f"GET /console/vendor/countries.json HTTP/1.1\r\nHost: {fleet.api.address}\r\n\r\n".encode())
+        require_setup(client.recv(12) == b"HTTP/1.1 200", "the gateway does not serve the map")
+        byte_count = 0
+        with contextlib.suppress(ConnectionResetError):
+            while byte_count < 250_000 and (chunk := client.recv(750)):
+                byte_count += len(chunk)
+                time.sleep(0.05)
+    assert byte_count >= 250_000
