@@ -109,3 +109,42 @@ fn p4_second_move_does_not_revive_the_lane_that_the_first_has_replaced() {
     });
     assert_eq!(report.violations, []);
 }
+
+/// `LANE` leaves the paused host 0 in frame 1200, and moves back in frame 1400. That host resumes in frame 1405, and starts
+/// the successor in frame 1408. The event `late_mark` is from that host.
+fn check_return(late_mark: (u64, Event)) -> Report {
+    let mut flight = Flight::from_plan(create_plan());
+    (flight.manifest.host_count, flight.manifest.placement) = (2, vec![vec![0; Process::COUNT]]);
+    flight.remove_events(&[LANE, DEVICE], 1100..1205);
+    flight.remove_events(&[LANE, DEVICE], 1400..1410);
+    for (frame, start_frame, host, slot_version) in [(1200, 1202, 1, 1), (1400, 1408, 0, 2)] {
+        flight.add_event(Process::RUNNER, frame, 0, Event::Moved { subject: LANE, host, slot_version });
+        flight.add_event(LANE, start_frame, 0, Event::Started { pid: 2 });
+    }
+    flight.add_event(LANE, late_mark.0, 0, late_mark.1);
+    let mut checker = AircraftChecker::new(0, create_reference_law(), &flight.manifest);
+    for timed in flight.sort_events() {
+        let (time_ns, away_ns) = (timed.time_ns, get_time_ns(1200, 0)..get_time_ns(1400, 0));
+        let is_away = [LANE, DEVICE].contains(&timed.process) && away_ns.contains(&time_ns);
+        let clock = ClockId { host: is_away.into(), ..<_>::default() };
+        let (aligned_ns, frame_time_ns) = (time_ns, time_ns);
+        checker.observe_recorded(RecordedEvent {
+            clock,
+            aligned_ns,
+            is_alignment_ambiguous: false,
+            frame_time_ns,
+            timed,
+        });
+    }
+    checker.finish_report()
+}
+
+#[test]
+fn p4_host_to_which_a_lane_returns_may_mark_the_frames_of_its_own_pause() {
+    let create_mark = |first, end| Event::Missed { frame: Frame(first), count: end - first };
+    // By the process that was paused, and by its successor, which inherits its last frame.
+    assert_eq!(check_return((1405, create_mark(1100, 1405))).violations, []);
+    assert_eq!(check_return((1409, create_mark(1100, 1410))).violations, []);
+    let violations = check_return((1409, create_mark(1099, 1410))).violations;
+    assert!(violations[0].detail.contains("already had its outcome"), "{violations:?}");
+}
