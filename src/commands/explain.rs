@@ -8,8 +8,11 @@ use gerrow_checker::{Timestamp, explain_command, explain_frame};
 use gerrow_law::Law;
 use gerrow_record::{AircraftName, CommandId, Frame};
 use gerrow_runtime::output::write_result;
+use gerrow_runtime::print_warning;
 
 use super::check::{RecordArguments, find_recorded_aircraft};
+
+const MAX_CLOCK_SPREAD_FRAMES: u64 = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,9 +39,17 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
         (Some(id), ..) => explain_command(&record, &id)?,
         (_, Some(aircraft), Some(frame), _) => explain_frame(&record, law, aircraft, Frame(frame))?,
         (_, Some(aircraft), _, Some(time)) => {
-            let frame =
-                i64::try_from(time.as_nanosecond()).ok().and_then(|unix_ns| record.find_frame_at(aircraft, unix_ns));
-            let frame = frame.with_context(|| format!("the record of aircraft {aircraft} has no frame at {time}"))?;
+            let frames = i64::try_from(time.as_nanosecond()).map(|unix_ns| record.list_frames_at(aircraft, unix_ns));
+            let frames = frames.unwrap_or_default();
+            let median = frames.get(frames.len() / 2);
+            let frame = *median.with_context(|| format!("the record of aircraft {aircraft} has no frame at {time}"))?;
+            if let [first, .., last] = frames[..]
+                && last.count_since(first) > MAX_CLOCK_SPREAD_FRAMES
+            {
+                print_warning!(
+                    "warning: the hosts' wall clocks put {time} in frames {first} to {last}; using the median"
+                );
+            }
             explain_frame(&record, law, aircraft, frame)?
         }
         _ => bail!("expected --command ID, or --aircraft N with --frame F or --time TIME"),

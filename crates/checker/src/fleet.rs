@@ -38,11 +38,19 @@ pub fn export_replay(record: &Record, law: &Arc<dyn Law>, export: ReplayExport) 
 /// Checks only `aircraft`, so `record` needs only their files. The fleet's report is the merge of such reports,
 /// followed by [`Report::apply_manifests`].
 pub fn check_aircraft_subset(record: &Record, law: &Arc<dyn Law>, aircraft: &[u32]) -> Result<Report, RecordError> {
+    let kind = record.get_manifest().kind;
+    // A service has no window, and its aircraft can start at different times.
+    let service_aircraft = 0..if kind == FlightKind::Up { record.get_aircraft_count() } else { 0 };
+    let origin_unix_ns = service_aircraft.into_par_iter().filter_map(|own| record.find_start_unix_ns(own)).min();
     let reports = aircraft.par_iter().map(|&aircraft| {
-        let kind = record.get_manifest().kind;
         let window = (kind != FlightKind::Up).then(|| record.find_window(aircraft)).flatten();
         let start_unix_ns = record.find_start_unix_ns(aircraft).filter(|_| kind != FlightKind::Sim);
-        let report = check_events(record, law, aircraft, || record.read_aircraft(aircraft), window);
+        let origin_ns = origin_unix_ns.zip(start_unix_ns).and_then(|(origin_unix_ns, start_unix_ns)| {
+            let first =
+                record.read_aircraft(aircraft).find(|event| !matches!(event.timed.event, Event::Unrecorded { .. }))?;
+            Some(first.aligned_ns.saturating_sub(start_unix_ns.saturating_sub(origin_unix_ns / SECOND_NS * SECOND_NS)))
+        });
+        let report = check_events(record, law, aircraft, || record.read_aircraft(aircraft), window, origin_ns);
         Report { start_time_unix_s: start_unix_ns.map(|time_ns| time_ns / SECOND_NS), ..report }
     });
     let mut report = reports.reduce(Report::default, |mut report, other| {
@@ -54,15 +62,18 @@ pub fn check_aircraft_subset(record: &Record, law: &Arc<dyn Law>, aircraft: &[u3
     Ok(report)
 }
 
-/// `window` is the first frame and the number of the frames that the report counts.
+/// `window` is the first frame and the number of the frames that the report counts. `origin_ns` is the aligned time
+/// from which it gives times, by default that of the first counted frame.
 pub(crate) fn check_events<'a>(
     record: &Record,
     law: &Arc<dyn Law>,
     aircraft: u32,
     read_events: impl Fn() -> AircraftReader<'a>,
     window: Option<(Frame, u64)>,
+    origin_ns: Option<i64>,
 ) -> Report {
     let mut initial = AircraftChecker::new(aircraft, law.clone(), record.get_manifest());
+    initial.set_origin(origin_ns);
     if let Some((first_frame, frame_count)) = window {
         initial.set_window(first_frame, frame_count);
     }

@@ -180,20 +180,26 @@ impl Record {
         })
     }
 
-    /// Returns the frame that was current at a Unix time, by the wall clock of the host with the nearest block.
-    pub fn find_frame_at(&self, aircraft: u32, unix_ns: i64) -> Option<Frame> {
+    /// Returns the frame that was current at a Unix time by the wall clock of each host that was recording then, in
+    /// ascending order. If none was, it is that of the host with the nearest block.
+    pub fn list_frames_at(&self, aircraft: u32, unix_ns: i64) -> Vec<Frame> {
         // A simulated aircraft's Unix time is its frame time.
         if self.manifest.kind == FlightKind::Sim {
-            return Some(Frame::from_time_ns(unix_ns));
+            return vec![Frame::from_time_ns(unix_ns)];
         }
-        let candidates = self.iter_block_readers(aircraft).flatten().filter_map(|Block { header, .. }| {
+        let measure_distance = |Block { header, .. }| {
             let time_ns = unix_ns.saturating_sub(header.wall_offset_ns);
             Some((
                 time_ns.abs_diff(header.end_ns),
                 Frame::from_time_ns(time_ns.saturating_add(header.frame_offset_ns?)),
             ))
-        });
-        candidates.min().map(|(_, frame)| frame)
+        };
+        let readers = self.iter_block_readers(aircraft);
+        let nearest = Vec::from_iter(readers.filter_map(|blocks| blocks.filter_map(measure_distance).min()));
+        let max_distance_ns = nearest.iter().min().map_or(0, |own| own.0).max(2 * MAX_START_DELAY_NS as u64);
+        let mut frames = Vec::from_iter(nearest.iter().filter(|own| own.0 <= max_distance_ns).map(|own| own.1));
+        frames.sort_unstable();
+        frames
     }
 
     /// Returns the Unix time of the aircraft's earliest block.

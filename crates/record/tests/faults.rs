@@ -289,3 +289,22 @@ fn short_session_after_a_lost_record_ends_no_gap_and_moves_no_process() {
         assert_eq!(Vec::from_iter(markers), [(9999, FaultPhase::Start), (10_499, FaultPhase::End)], "{lag_frames}");
     }
 }
+
+/// The writer stores the real wall clock, so that of host 2 seems 250 frames ahead.
+#[test]
+fn time_gives_the_frame_by_each_hosts_wall_clock_whichever_block_is_nearest() {
+    let directories = [(); 3].map(|()| tempdir().unwrap());
+    for (host_index, last_frame) in [(0, 1000), (1, 1000), (2, 750)] {
+        let manifest = Manifest { host_index, host_count: 3, ..create_manifest() };
+        let mut run = Run::start_writer(directories[host_index as usize].path(), manifest, UNBOUNDED_BYTES);
+        run.write_samples(last_frame - 9..last_frame - 1);
+        run.finish_record();
+    }
+    let record = Record::open_directories(&directories).unwrap();
+    let starts_ns =
+        directories.each_ref().map(|own| Record::open_directories(&[own]).unwrap().find_start_unix_ns(0).unwrap());
+    let frames = record.list_frames_at(0, starts_ns[2]);
+    assert!(frames.contains(&Frame(741)) && frames.is_sorted(), "{frames:?}");
+    // A host counts only if it has a block within 2 s.
+    assert!(frames.len() == 3 || starts_ns[2] - starts_ns[0] > 1_000_000_000, "{frames:?}");
+}

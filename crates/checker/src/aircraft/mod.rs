@@ -220,6 +220,11 @@ impl AircraftChecker {
         }
     }
 
+    /// Makes the report's times count from the aligned time `origin_ns`.
+    pub(crate) fn set_origin(&mut self, origin_ns: Option<i64>) {
+        self.frames.origin_ns = origin_ns;
+    }
+
     /// Sets the measured interval ahead of its `Window` event.
     pub fn set_window(&mut self, first_frame: Frame, frame_count: u64) {
         self.frames.set_window(&mut self.context, first_frame..first_frame + frame_count);
@@ -392,6 +397,8 @@ impl AircraftChecker {
                 context.impairments.observe_phase(process, Kind::Unrecorded, event.clock.host, *phase, time_ns);
                 if matches!(cause, GapCause::HostDown | GapCause::HostMissing) {
                     context.impairments.add_disk_loss(process, time_ns);
+                    // A supervisor that was killed records no end, and the next one has suspended nothing.
+                    context.impairments.observe_suspension(process, FaultPhase::End, time_ns);
                 }
             }
             Event::Started { .. } => {

@@ -24,6 +24,7 @@ struct Signature {
     spec: CommandSpec,
     sequence: Sequence,
     expiry: Frame,
+    moment: Moment,
 }
 
 #[derive(Clone)]
@@ -166,7 +167,7 @@ impl Ledger {
             }
             Event::Cancelled { id } => _ = self.get_command(id).cancelled_ns.get_or_insert(aligned_ns),
             Event::Signed { spec, sequence, expiry } => {
-                let signature = Signature { spec: spec.clone(), sequence: *sequence, expiry: *expiry };
+                let signature = Signature { spec: spec.clone(), sequence: *sequence, expiry: *expiry, moment };
                 self.get_command(&spec.id).signatures.push(signature);
                 self.first_signed_ns.get_or_insert(aligned_ns);
             }

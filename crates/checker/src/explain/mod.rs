@@ -1,5 +1,6 @@
 //! The timeline of one command or one frame, across all processes.
 
+mod causality;
 mod selection;
 
 use std::sync::Arc;
@@ -94,7 +95,7 @@ pub fn explain_frame(record: &Record, law: &Arc<dyn Law>, aircraft: u32, frame: 
             &coverage
         ));
     }
-    let report = check_events(record, law, aircraft, read_events, Some((frame, 1)));
+    let report = check_events(record, law, aircraft, read_events, Some((frame, 1)), None);
     let mut headings = vec![format!("Frame {frame} of aircraft {aircraft} {}.", describe_frame(&report))];
     let silent = list_silent(record, aircraft, frame, &events, &coverage);
     headings.extend((!silent.is_empty()).then(|| format!("No sample, vote or output from {}.", join_items(silent))));
@@ -195,7 +196,7 @@ fn describe_outcome(event: &Event, process: Process, failed_frames: &[Frame]) ->
         Event::Executed { frame, bound_frame, .. } => {
             format!("bound to frame {bound_frame} and executed by {} in frame {frame}", process.get_name())
         }
-        Event::Acknowledged { .. } => "acknowledged".to_owned(),
+        Event::Acknowledged { frame, .. } => format!("acknowledged for frame {frame}"),
         Event::Reported { state, reason, .. } => format!("reported {} ({reason})", format!("{state:?}").to_lowercase()),
         _ => return None,
     })

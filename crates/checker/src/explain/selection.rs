@@ -1,12 +1,17 @@
 //! Selects the events that belong in a timeline.
 
+use std::collections::VecDeque;
+
 use anyhow::Result;
 use gerrow_record::{AircraftReader, Event, FRAME_NS, FaultPhase, Frame, RecordedEvent};
 
+use super::causality::order_by_causes;
 use crate::Coverage;
 use crate::coverage::visit_events;
 use crate::export::convert_effect;
 use crate::impairments::{SECOND_NS, Span, create_span_before, has_overlap};
+
+const MAX_RECENT_MOVE_COUNT: usize = 5;
 
 /// Returns the events that `is_subject` accepts, the faults and exclusions in force at the first of them, the
 /// circumstances between the first and the last, the surface's first move after each binding, and the stalls within a frame of that interval.
@@ -17,17 +22,27 @@ pub fn select_events(
 ) -> Result<(Vec<RecordedEvent>, Coverage)> {
     let (mut selected, mut length) = (Vec::<RecordedEvent>::new(), 0);
     let (mut bound_frame, mut last_bound_frame) = (None, Frame(0));
+    // The surface's host can seem early, so a move can come before its binding.
+    let mut recent_moves = VecDeque::<(Frame, RecordedEvent)>::new();
     let coverage = visit_events(aircraft, events, |event| {
         let event = convert_effect(event);
         if is_subject(&event.timed.event) {
             if let Event::Bound { frame, .. } = event.timed.event {
                 bound_frame = bound_frame.or(Some(frame).filter(|&frame| frame > last_bound_frame));
                 last_bound_frame = last_bound_frame.max(frame);
+                if let Some(index) = recent_moves.iter().position(|(own, _)| Some(*own) == bound_frame) {
+                    bound_frame = None;
+                    selected.extend(recent_moves.remove(index).map(|(_, moved)| moved));
+                }
             }
             selected.push(event);
             length = selected.len();
         } else if let Event::SurfaceMoved { frame, .. } = event.timed.event {
-            selected.extend(bound_frame.take_if(|bound_frame| frame >= *bound_frame).map(|_| event));
+            match bound_frame.take_if(|bound_frame| frame >= *bound_frame) {
+                Some(_) => selected.push(event),
+                None => recent_moves.push_back((frame, event)),
+            }
+            recent_moves.drain(..recent_moves.len().saturating_sub(MAX_RECENT_MOVE_COUNT));
         } else if get_stall_span(&event).is_some() {
             selected.push(event);
         } else if length > 0 {
@@ -49,7 +64,9 @@ pub fn select_events(
     let is_relevant = |(index, event): &(usize, RecordedEvent)| {
         get_stall_span(event).map_or(*index < length, |stall| has_overlap(&stall, &span))
     };
-    Ok((selected.into_iter().enumerate().filter(is_relevant).map(|(_, event)| event).collect(), coverage))
+    let mut selected = Vec::from_iter(selected.into_iter().enumerate().filter(is_relevant).map(|(_, event)| event));
+    order_by_causes(&mut selected);
+    Ok((selected, coverage))
 }
 
 /// Returns the interval of a stall of a machine or a disk.

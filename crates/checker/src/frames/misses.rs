@@ -25,7 +25,24 @@ impl Activity {
             >= context.topology.get_lane_majority()
     }
 
-    pub fn find_stage(&self, context: &Context) -> MissStage {
+    /// `unrecorded` are the processes that can have been active without an event.
+    pub fn find_stage(&self, context: &Context, unrecorded: ProcessSet) -> MissStage {
+        let (stage, majority) = (self.find_recorded_stage(context), context.topology.get_lane_majority());
+        let count_possible = |processes: ProcessSet| ((self.active | unrecorded) & processes).count_members() as usize;
+        let is_certain = match stage {
+            MissStage::Sample => !unrecorded.has_any(ProcessSet::SENSORS),
+            MissStage::Vote => count_possible(ProcessSet::CHANNELS) < 2,
+            MissStage::Agreement => !unrecorded.has_any(ProcessSet::CHANNELS),
+            MissStage::Delivery => !unrecorded.has_any(ProcessSet::CONTROLLERS),
+            MissStage::Application => !unrecorded.has_any(ProcessSet::LANES),
+            MissStage::LaneMajority => count_possible(ProcessSet::LANES) < majority,
+            MissStage::Device => count_possible(Process::DEVICES.into_iter().collect()) < majority,
+            MissStage::Surface | MissStage::Unrecorded => true,
+        };
+        if is_certain { stage } else { MissStage::Unrecorded }
+    }
+
+    fn find_recorded_stage(&self, context: &Context) -> MissStage {
         let count_active = |processes: ProcessSet| (self.active & processes).count_members() as usize;
         let is_certified = |(channel, digest): &(Process, Digest)| {
             self.votes.iter().any(|(other, other_digest)| other != channel && other_digest == digest)

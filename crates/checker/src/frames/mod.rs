@@ -41,6 +41,8 @@ pub struct Frames {
     missed_run_length: u64,
     /// Aligned time minus frame time, as of the last applied frame.
     offset_ns: i64,
+    /// The aligned time at which the report's time axis begins, if that is not the first counted frame.
+    pub origin_ns: Option<i64>,
 }
 
 impl Frames {
@@ -55,6 +57,7 @@ impl Frames {
             next: None,
             missed_run_length: 0,
             offset_ns: 0,
+            origin_ns: None,
         }
     }
 
@@ -71,9 +74,14 @@ impl Frames {
         self.counted.as_ref().is_some_and(|counted| counted.contains(&frame))
     }
 
-    /// Returns the index of `frame` among the counted frames, which are the report's time axis.
+    /// Returns the index of `frame` on the report's time axis.
     pub fn get_frame_index(&self, frame: Frame) -> u64 {
-        frame.count_since(self.counted.as_ref().map_or(frame, |counted| counted.start))
+        match self.origin_ns {
+            Some(origin_ns) => {
+                Frame::from_time_ns(self.get_span(frame..frame).start().saturating_sub(origin_ns).max(0)).0
+            }
+            None => frame.count_since(self.counted.as_ref().map_or(frame, |counted| counted.start)),
+        }
     }
 
     /// Returns the index of `frame`'s second in the report's timeline.
@@ -146,7 +154,7 @@ impl Frames {
         self.count_unapplied(context, evidence, frame, None);
         let outage = self.safe_state.judge_outage(context, self.get_missed_before(frame), movement);
         context.report.frames.safe_state +=
-            outage.first_safe_frame.map_or(0, |first| self.count_frames(&(first..frame)));
+            outage.first_safe_frame.map_or(0, |first| self.count_checked_frames(first..frame));
         if self.next <= Some(frame) && self.is_counted(frame) {
             context.report.frames.applied += 1;
             let absent = tally.acceptances.iter().zip(context.get_device_recorders());
@@ -204,7 +212,8 @@ impl Frames {
         let last_frame = self.get_last_frame();
         let outage = self.safe_state.judge_remainder(context, self.get_missed_before(last_frame), surface_end);
         let counts = &mut context.report.frames;
-        counts.safe_state += outage.first_safe_frame.map_or(0, |first| self.count_frames(&(first..last_frame + 1)));
+        counts.safe_state +=
+            outage.first_safe_frame.map_or(0, |first| self.count_checked_frames(first..last_frame + 1));
         counts.total = counts.applied.saturating_add(counts.missed).saturating_add(counts.unchecked);
         if self.last_applied.is_none() && counts.unchecked == 0 && (!has_deleted_frames || counts.missed > 0) {
             context.add_violation(Promise::Record, last_frame, "the record has no applied frame".to_owned());
@@ -261,7 +270,7 @@ impl Frames {
             frame_index: self.get_frame_index(frame),
             count,
             cause: misses::find_cause(context, span),
-            stage: activity.find_stage(context),
+            stage: activity.find_stage(context, unrecorded),
             silent: context
                 .iter_frame_path()
                 .filter(|&process| !(activity.active | unrecorded).has_any(process))
@@ -274,6 +283,12 @@ impl Frames {
     fn clip_frames(&self, frames: &Range<Frame>) -> Range<Frame> {
         let counted = self.counted.clone().unwrap_or_default();
         frames.start.max(counted.start)..frames.end.min(counted.end)
+    }
+
+    /// `frames` must follow the last output.
+    fn count_checked_frames(&self, frames: Range<Frame>) -> u64 {
+        let unchecked = self.unchecked_runs.iter().map(|run| run.start.max(frames.start)..run.end.min(frames.end));
+        self.count_frames(&frames).saturating_sub(unchecked.map(|run| self.count_frames(&run)).sum())
     }
 
     fn count_frames(&self, frames: &Range<Frame>) -> u64 {

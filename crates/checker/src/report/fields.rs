@@ -158,6 +158,8 @@ pub enum MissStage {
     LaneMajority,
     Device,
     Surface,
+    /// The last stage with an event is followed by one whose processes have a gap.
+    Unrecorded,
 }
 
 impl MissStage {
@@ -171,6 +173,7 @@ impl MissStage {
             Self::LaneMajority => "only one lane applied",
             Self::Device => "late at the devices",
             Self::Surface => "not taken by the surface",
+            Self::Unrecorded => "ended at an unrecorded stage",
         }
     }
 }
@@ -189,7 +192,7 @@ pub struct MissCounts {
 pub struct MissedRun {
     pub frame: Frame,
     pub aircraft: u32,
-    /// Frames since the start of the measured interval.
+    /// Frames since the start of the measured interval, or for a service since `start_time_unix_s`.
     pub frame_index: u64,
     pub count: u64,
     pub cause: MissCause,

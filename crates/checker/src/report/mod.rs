@@ -226,7 +226,7 @@ impl Report {
     }
 
     pub fn get_missed_per_million(&self) -> f64 {
-        self.frames.missed as f64 * 1e6 / self.frames.total.max(1) as f64
+        self.frames.missed as f64 * 1e6 / self.frames.applied.saturating_add(self.frames.missed).max(1) as f64
     }
 
     /// Adds a `Counter` event, and updates the field that it stands for, if any.

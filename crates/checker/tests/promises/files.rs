@@ -9,10 +9,9 @@ use tempfile::{TempDir, tempdir};
 use crate::flight::*;
 
 /// Writes `flight` as the records of `host_count` hosts, whose clocks are an hour apart.
-fn write_flight(flight: &Flight, host_count: u32) -> Vec<TempDir> {
-    let placement = vec![
-        flight.manifest.surface_lanes.iter_peers().map(|process| process.get_index() as u32 % host_count).collect(),
-    ];
+pub fn write_flight(flight: &Flight, host_count: u32) -> Vec<TempDir> {
+    let hosts = flight.manifest.surface_lanes.iter_peers().map(|process| process.get_index() as u32 % host_count);
+    let placement = vec![flight.manifest.placement.first().cloned().unwrap_or_else(|| hosts.collect())];
     let write_host = |host_index| {
         let (directory, skew_ns) = (tempdir().unwrap(), i64::from(host_index) * 3_600_000_000_000);
         let mut manifest = Manifest { host_index, host_count, placement: placement.clone(), ..flight.manifest.clone() };

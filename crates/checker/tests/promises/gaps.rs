@@ -1,6 +1,6 @@
 //! What a gap hides is no violation, and a violation beside a gap is still one.
 
-use gerrow_checker::Promise::{P1, P2, P3, P4};
+use gerrow_checker::Promise::{P1, P2, P3, P4, P5};
 use gerrow_record::*;
 
 use crate::flight::*;
@@ -226,4 +226,15 @@ fn p2_acknowledgement_contradicts_a_refusal_also_if_a_gap_hides_the_effect() {
     let refusal = Event::Reported { id: create_id("drop"), state: CommandState::Refused, reason: String::new() };
     flight.add_event(Process::CLIENT, 1800, 0, refusal);
     flight.assert_violation(P2, "`drop` was acknowledged, and was reported refused");
+}
+
+#[test]
+fn p5_suspension_ends_with_its_host() {
+    let mut flight = create_service_flight();
+    for &subject in &Process::CHANNELS[..2] {
+        flight.add_event(Process::RUNNER, 1200, 0, Event::Suspended { subject, phase: FaultPhase::Start });
+    }
+    flight.assert_violation(P5, "while two channels were stopped");
+    flight.add_gap(&Process::CHANNELS[..2], 1250..1260);
+    flight.assert_clean();
 }

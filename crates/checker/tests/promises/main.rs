@@ -1,5 +1,6 @@
 //! Each test edits a clean, synthetic flight so that it breaks one clause, or so that a stated condition excuses it.
 
+mod accounts;
 mod commands;
 mod coverage;
 mod files;

@@ -11,7 +11,7 @@ use gerrow_law::create_reference_law;
 use gerrow_record::*;
 use proptest::prelude::*;
 use proptest::sample::select;
-use tempfile::tempdir;
+use tempfile::tempdir_in;
 
 use crate::flight::*;
 
@@ -142,7 +142,8 @@ fn write_host(directory: &Path, flight: &Flight, host_index: u32, removals: &[Re
 }
 
 fn check_flight(flight: &Flight, removals: &[Removal]) -> Report {
-    let directories = Vec::from_iter((0..flight.manifest.host_count).map(|_| tempdir().unwrap()));
+    // The manifests of all cases need thousands of fsyncs.
+    let directories = Vec::from_iter((0..flight.manifest.host_count).map(|_| tempdir_in("/dev/shm").unwrap()));
     (0..).zip(&directories).for_each(|(index, directory)| write_host(directory.path(), flight, index, removals));
     check_record(&Record::open_directories(&directories).unwrap(), &create_reference_law()).unwrap()
 }

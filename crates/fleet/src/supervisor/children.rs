@@ -158,6 +158,7 @@ impl Supervisor {
 
     pub(super) fn stop_processes(&mut self) {
         self.changes.iter().for_each(Changes::kill_leaving_processes);
+        self.end_suspensions();
         // The lanes go first, or they would record the shutdown of the others as missed frames.
         let (first, rest): (Vec<_>, Vec<_>) = self.iter_processes().partition(|id| id.process.get_lane().is_some());
         // The relays go last, since they forward the others' notices of their stop.

@@ -208,6 +208,14 @@ impl Supervisor {
         ids.chunk_by(|first, second| first.aircraft == second.aircraft).filter(has_spares).map(Vec::from).collect()
     }
 
+    /// Call it before a stop, which resumes every process.
+    pub(super) fn end_suspensions(&mut self) {
+        for id in std::mem::take(&mut self.shedder.suspended) {
+            let event = Event::Suspended { subject: id.process, phase: FaultPhase::End };
+            self.get_event_sender().record_event(id.aircraft, Process::RUNNER, read_monotonic_ns(), event);
+        }
+    }
+
     fn set_suspended(&mut self, suspended: BTreeSet<ProcessId>) {
         let previous = std::mem::replace(&mut self.shedder.suspended, suspended.clone());
         for &id in previous.symmetric_difference(&suspended) {
