@@ -143,9 +143,13 @@ def fork_history(evidence):
 
 
 def restart_surface(evidence, base):
-    move = evidence.list_events("surface_moved")[-2]
-    evidence.insert_event(move, event="epoch_began", cause="restart", frame=base["frame"], digest=base["digest"])
-    evidence.insert_event(move, event="started", pid=1)
+    move, last_move = evidence.list_events("surface_moved")[-2:]
+    # A stalled surface moves to one output after the lanes have applied the next.
+    next_output_ns = min(event["time_ns"] for event in evidence.list_events("applied", frame=last_move["frame"]))
+    time_ns = min(move["time_ns"], next_output_ns - 1)
+    epoch = {"cause": "restart", "frame": base["frame"], "digest": base["digest"]}
+    evidence.insert_event(move, event="epoch_began", time_ns=time_ns, **epoch)
+    evidence.insert_event(move, event="started", time_ns=time_ns, pid=1)
 
 
 def forget_setpoints(evidence):
