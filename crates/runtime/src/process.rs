@@ -13,9 +13,9 @@ use rustix::thread::{
 
 use crate::system::prefault_executable;
 pub use crate::system::{
-    ChildExit, Executable, disable_wakeup_preemption, ignore_sent_fault_signals, read_cpu_time_ns, reap_child,
-    replace_realtime_priority, restrict_name_lookup, set_realtime_priority, spawn_with_fixed_layout,
-    take_sent_fault_signals,
+    ChildExit, Executable, disable_wakeup_preemption, get_realtime_priority, ignore_sent_fault_signals,
+    read_cpu_time_ns, reap_child, replace_realtime_priority, restrict_name_lookup, set_realtime_priority,
+    spawn_with_fixed_layout, take_sent_fault_signals,
 };
 
 const MAX_REALTIME_PRIORITY: i32 = 99;
@@ -26,6 +26,13 @@ pub fn list_allowed_cores() -> io::Result<Vec<usize>> {
     Ok((0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect())
 }
 
+/// Gives the calling thread the `SCHED_FIFO` priority `priority`, if there is one and it is permitted.
+pub fn set_permitted_priority(priority: Option<i32>) {
+    if let Some(priority) = priority {
+        let _ = set_realtime_priority(priority);
+    }
+}
+
 /// Maps the code, pins the calling thread to `core` and gives it the `SCHED_FIFO` priority `priority`, each where permitted.
 pub fn enter_frame_scheduling(core: Option<usize>, priority: Option<i32>) {
     // Before Linux 5.14 the pages are mapped on demand.
@@ -33,9 +40,7 @@ pub fn enter_frame_scheduling(core: Option<usize>, priority: Option<i32>) {
     // Without real-time priority, the default slack would delay each timer by 50 µs.
     let _ = set_current_timer_slack(Some(NonZeroU64::MIN));
     // The priority comes first: at normal priority the thread would queue behind all other work of its new core.
-    if let Some(priority) = priority {
-        let _ = set_realtime_priority(priority);
-    }
+    set_permitted_priority(priority);
     if let Some(core) = core {
         let mut mask = CpuSet::new();
         mask.set(core);

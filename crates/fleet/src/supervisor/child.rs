@@ -15,7 +15,8 @@ use gerrow_record::{Event, LawHash, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::host_aliases::AddressTable;
 use gerrow_runtime::process::{
-    bind_lifetime_to_parent, disable_wakeup_preemption, enter_frame_scheduling, take_inherited_files,
+    bind_lifetime_to_parent, disable_wakeup_preemption, enter_frame_scheduling, set_permitted_priority,
+    take_inherited_files,
 };
 use gerrow_runtime::recorder::{Recorder, Ring};
 use gerrow_runtime::relay::{RelayConfig, RelayLoop};
@@ -72,6 +73,7 @@ pub fn run_child<E: Executor>(law: &Arc<dyn Law>, factory: Option<&dyn DriverFac
     }
     if let Some(config) = &launch.relay {
         drop(shared_file);
+        set_permitted_priority(launch.priority);
         return run_relay(config.clone(), &launch.memberships, &updates);
     }
     if let Some(devices) = &launch.devices {
@@ -219,6 +221,8 @@ impl GatewayProcess<'_> {
         let record_event = |aircraft, timed: TimedEvent| {
             recorder.record_event_as(aircraft, timed.process, timed.time_ns, &timed.event)
         };
+        // This thread becomes the driver.
+        set_permitted_priority(launch.priority);
         run_gateway(config, wrap_uplink, record_event)
     }
 }

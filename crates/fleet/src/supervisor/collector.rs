@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::Context;
 use gerrow_record::{Event, Process, RecordWriter, TimedEvent, Volume, decode_entry, encode_entry};
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::process::set_permitted_priority;
 use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Ring};
 
 use super::arena::Allocation;
@@ -82,6 +83,7 @@ impl Collector {
         writer: RecordWriter,
         manifest_writer: Option<ManifestWriter>,
         aircraft_count: u32,
+        drain_priority: Option<i32>,
     ) -> anyhow::Result<Self> {
         let (events, own_events) = mpsc::channel();
         let (stop_signal, stop_receiver) = mpsc::channel();
@@ -91,7 +93,10 @@ impl Collector {
         let refusal = postcard::to_stdvec(&Event::PeerRefused { peer: Process::GATEWAY, reason: String::new() })?;
         let monitor = RecordMonitor::new(sources.clone());
         let drainer = Drainer { sources, own_events, refusal_variant: refusal[0], printed_refusals: HashSet::new() };
-        let drain = move || drainer.run_drains(&stop_receiver, &empty_batches, &full_sender);
+        let drain = move || {
+            set_permitted_priority(drain_priority);
+            drainer.run_drains(&stop_receiver, &empty_batches, &full_sender)
+        };
         thread::Builder::new().name("drain".into()).spawn(drain)?;
         let write =
             move || write_batches(writer, manifest_writer, monitor, aircraft_count, full_batches, &empty_sender);

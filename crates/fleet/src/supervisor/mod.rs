@@ -173,7 +173,13 @@ impl Supervisor {
         let aircraft_count = self.get_fleet().list_aircraft(*host_index).len() as u32;
         let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
         let aircraft_count = self.get_fleet().aircraft_count;
-        self.collector = Some(Collector::start_threads(self.sources.clone(), writer, manifest_writer, aircraft_count)?);
+        self.collector = Some(Collector::start_threads(
+            self.sources.clone(),
+            writer,
+            manifest_writer,
+            aircraft_count,
+            self.plan.get_service_priority(),
+        )?);
         if let Some(archive_directory) = self.plan.config.archive_directory.clone() {
             let mirror = gerrow_record::RecordMirror {
                 data_directory: directory.clone(),

@@ -23,7 +23,9 @@ use super::devices::DeviceLaunch;
 use super::gateway_launch::{list_replica_links, prepare_gateway};
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::ports::{PortProbe, check_mavlink_ports};
-use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_added_aircraft, assign_aircraft};
+use super::scheduling::{
+    Assignment, MIN_FRAME_PRIORITY, assign_added_aircraft, assign_aircraft, select_service_priority,
+};
 use super::{RuntimeOptions, SupervisorConfig, get_gateway_directory, limits};
 use crate::{AddressBook, MAX_ADDED_HOST_COUNT, ProcessId};
 
@@ -358,6 +360,11 @@ impl Plan {
         }
     }
 
+    /// Returns the real-time priority of the relays, the gateway's driver and the recorder's drain, if they need one.
+    pub fn get_service_priority(&self) -> Option<i32> {
+        select_service_priority(self.processes.len(), self.usable_cores.len()).filter(|_| self.options.uses_realtime)
+    }
+
     pub fn guess_clock_offset_ns(&self, aircraft: u32) -> i64 {
         self.wall_offset_ns - self.addresses.fleet.get_phase_ns(aircraft)
     }
@@ -446,7 +453,10 @@ impl Plan {
             driver: relay_index.is_none().then(|| self.devices.create_driver_launch(id, &self.addresses)).flatten(),
             devices: (process == Process::AIRFRAME).then(|| self.devices.clone()),
             core: assignment.map(|assignment| assignment.core),
-            priority: (self.options.uses_realtime && !is_gateway && relay_index.is_none()).then_some(priority),
+            priority: match is_gateway || relay_index.is_some() {
+                true => self.get_service_priority(),
+                false => self.options.uses_realtime.then_some(priority),
+            },
             uses_plain_calls: self.options.uses_plain_calls,
             memberships: match relay_index {
                 Some(index) => self

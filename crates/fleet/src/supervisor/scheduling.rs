@@ -12,6 +12,17 @@ use crate::{Fleet, ProcessId};
 pub const MIN_FRAME_PRIORITY: i32 = 11;
 /// Below the kernel's interrupt threads.
 const MAX_FRAME_PRIORITY: i32 = 49;
+/// For the threads that serve all of a host's aircraft: the relays, the gateway's driver and the recorder's drain.
+const SERVICE_PRIORITY: i32 = MIN_FRAME_PRIORITY - 1;
+/// 20 aircraft, whose frames take about half of a core.
+const DENSE_PROCESSES_PER_CORE: usize = 20 * 12;
+
+/// At normal priority a thread stays on one core, and gets only what that core's frames leave. A real-time thread moves
+/// to any idle core. That is needed only on a dense host, and elsewhere clients' load could starve the machine through it
+/// (journal/bugs/662-services-starve-between-frames.md).
+pub fn select_service_priority(process_count: usize, core_count: usize) -> Option<i32> {
+    (process_count > core_count * DENSE_PROCESSES_PER_CORE).then_some(SERVICE_PRIORITY)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Assignment {

@@ -3,6 +3,7 @@
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::Result;
+use gerrow_runtime::process::{get_realtime_priority, set_permitted_priority};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// These take a fifth of the driver's thread. A turn waits for each worker that it has woken, which on a busy machine can
@@ -26,6 +27,9 @@ impl Workers {
 
     fn with_count(worker_count: usize) -> Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(worker_count).thread_name(|_| "aircraft".into());
+        // The driver waits for its workers, so they need its priority.
+        let priority = get_realtime_priority();
+        let builder = builder.start_handler(move |_| set_permitted_priority(priority));
         Ok(Self((worker_count > 0).then(|| builder.build()).transpose()?))
     }
 
