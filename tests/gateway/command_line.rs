@@ -164,6 +164,14 @@ fn uplink_to_several_aircraft_has_an_outcome_for_each_and_its_retry_executes_not
 
     let id = first["id"].as_str().unwrap();
     let (exit_code, retry) = run_release("all", &["--yes", "--id", id]);
-    assert_eq!((exit_code, &retry["commands"][2]["id"]), (0, &json!(format!("{id}-2"))), "{retry}");
+    assert_eq!((exit_code, &retry["commands"][2]["id"]), (0, &json!(id.replace("{aircraft}", "2"))), "{retry}");
+    let (exit_code, single_retry) = run_release("2", &["--yes", "--id", id]);
+    assert_eq!((exit_code, &single_retry["id"]), (0, &retry["commands"][2]["id"]), "{single_retry}");
+    assert_eq!(run_release("0,2", &["--yes", "--id", "drop"]).0, 2);
+    let down = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    assert_eq!(
+        [&["--id", id][..], &[]].map(|id| run_release("0,2", &[&["--yes", "--gateway", &down], id].concat()).0),
+        [3, 2]
+    );
     assert_eq!(fleet.check_record()["commands"]["executed"], 3);
 }

@@ -1,4 +1,4 @@
-//! One action for several aircraft. The command of aircraft N has the ID `{id}-{N}`, so a rerun with `--id` is a retry.
+//! One action for several aircraft. Each command has its aircraft's number in its ID, so a rerun with `--id` is a retry.
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
@@ -79,23 +79,27 @@ impl Member {
     }
 }
 
-pub fn uplink_to_group(client: &Client, selection: &AircraftSelection, mut issue: Issue) -> Result<ExitCode> {
-    let deadline = Instant::now() + issue.timeout;
+/// Returns the selected aircraft's commands, by gateway. It sends none.
+fn prepare_groups(
+    client: &Client,
+    selection: &AircraftSelection,
+    issue: &mut Issue,
+    deadline: Instant,
+) -> Result<Vec<(Client, Vec<Member>)>> {
     let (gateways, failures) = client.discover_gateways()?;
     if let (AircraftSelection::All, Some(gateway)) = (selection, failures.first()) {
-        bail!("nothing was sent: {gateway}");
+        bail!("{gateway}");
     }
     let served = gateways.iter().flat_map(|gateway| gateway.aircraft.clone()).collect();
-    let selected = selection.list_aircraft(&served);
-    let describe_absence = |name: String| anyhow!("nothing was sent: no gateway that replied serves aircraft {name}");
-    let mut selected = selected.map_err(|aircraft| describe_absence(aircraft.to_string()))?;
+    let describe_absence = |name: String| match failures.first() {
+        Some(gateway) => anyhow!("no gateway that replied serves aircraft {name}; {gateway}"),
+        None => ClientError::Status { status: 404, message: format!("no gateway serves aircraft {name}") }.into(),
+    };
+    let mut selected = selection.list_aircraft(&served).map_err(|aircraft| describe_absence(aircraft.to_string()))?;
     for name in selection.list_tail_numbers() {
         let mut results = gateways.iter().map(|gateway| resolve_aircraft(&gateway.client, &name, deadline));
-        match results.find(|result| !matches!(result, Err(ClientError::Status { status: 404, .. }))) {
-            Some(Ok(aircraft)) => selected.insert(aircraft),
-            Some(Err(error)) => return issue.report_unresolved_name(error),
-            None => return Err(describe_absence(name.to_string())),
-        };
+        let result = results.find(|result| !matches!(result, Err(ClientError::Status { status: 404, .. })));
+        selected.insert(result.ok_or_else(|| describe_absence(name.to_string()))??);
     }
     let mut groups = Vec::new();
     for DiscoveredGateway { client, aircraft } in gateways {
@@ -103,10 +107,10 @@ pub fn uplink_to_group(client: &Client, selection: &AircraftSelection, mut issue
         issue.request.issued_at_ms = None;
         for &aircraft in selected.intersection(&aircraft) {
             while let Err(error) = issue.complete_request(&client, aircraft) {
-                ensure!(error.is_indeterminate() && Instant::now() < deadline, "nothing was sent: {error}");
+                ensure!(error.is_indeterminate() && Instant::now() < deadline, error);
                 thread::sleep(RETRY_INTERVAL);
             }
-            let request = CommandRequest { id: format!("{}-{aircraft}", issue.request.id), ..issue.request.clone() };
+            let request = CommandRequest { id: issue.format_id(aircraft), ..issue.request.clone() };
             members.push(Member {
                 command: Command::create_unknown(aircraft, request.parse_spec()?),
                 knowledge: if issue.may_be_retry { Knowledge::Unanswered } else { Knowledge::Unsent },
@@ -115,6 +119,15 @@ pub fn uplink_to_group(client: &Client, selection: &AircraftSelection, mut issue
         }
         groups.push((client, members));
     }
+    Ok(groups)
+}
+
+pub fn uplink_to_group(client: &Client, selection: &AircraftSelection, mut issue: Issue) -> Result<ExitCode> {
+    let deadline = Instant::now() + issue.timeout;
+    let mut groups = match prepare_groups(client, selection, &mut issue, deadline) {
+        Ok(groups) => groups,
+        Err(error) => return issue.report_unsent(error),
+    };
     // Every command has its own copy of a table's rows, besides at most 256 bytes.
     let batch_count = (MAX_BATCH_BYTES / (256 + issue.request.value.to_string().len())).clamp(1, MAX_BATCH_COMMANDS);
     thread::scope(|scope| {

@@ -22,6 +22,9 @@ use super::client::{
     ClientArguments, UNKNOWN_EXIT_CODE, confirm_hazard, follow_command, print_outcome, resolve_aircraft,
 };
 
+/// In an ID, it stands for the number of the aircraft. So an ID names the same command whichever aircraft a retry selects.
+const AIRCRAFT_PLACEHOLDER: &str = "{aircraft}";
+
 #[derive(clap::Args)]
 #[command(
     after_help = "Exit code 0: executed. 1: refused, lost or failed. 2: not accepted. 3: unknown. For several aircraft, the highest."
@@ -34,7 +37,7 @@ pub struct Arguments {
     /// A number without its unit, or a variant; FIELD=VALUE for each of several fields; or @FILE with JSON
     #[arg(allow_negative_numbers = true)]
     value: Vec<String>,
-    /// The command's ID; give the same one to retry safely. For several aircraft, each gets ID-NUMBER [default: generated]
+    /// The command's ID; give the same one to retry safely. For several aircraft it must contain {aircraft}, which stands for each number [default: generated]
     #[arg(long)]
     id: Option<String>,
     /// How long from now the command may execute [default: 10000]
@@ -58,6 +61,7 @@ struct Issue {
     timeout: Duration,
     /// Whether the operator chose the ID.
     may_be_retry: bool,
+    is_group: bool,
     is_json: bool,
 }
 
@@ -72,15 +76,22 @@ impl Issue {
             self.request.issued_at_ms = Some(info.time_unix_ms);
             if self.request.id.is_empty() {
                 self.request.id = generate_command_id(info.get_id_prefix(aircraft).unwrap_or_default());
+                if self.is_group {
+                    self.request.id += &format!("-{AIRCRAFT_PLACEHOLDER}");
+                }
                 self.print_id();
             }
         }
         Ok(())
     }
 
+    fn format_id(&self, aircraft: u32) -> String {
+        self.request.id.replace(AIRCRAFT_PLACEHOLDER, &aircraft.to_string())
+    }
+
     /// This run has sent nothing, but an earlier run with the same ID may have.
-    fn report_unresolved_name(&self, error: ClientError) -> Result<ExitCode> {
-        if !self.may_be_retry || matches!(error, ClientError::Status { status: 404, .. }) {
+    fn report_unsent(&self, error: anyhow::Error) -> Result<ExitCode> {
+        if !self.may_be_retry || matches!(error.downcast_ref(), Some(ClientError::Status { status: 404, .. })) {
             bail!("nothing was sent: {error}");
         }
         Stream::Output.print_line(match self.is_json {
@@ -98,6 +109,12 @@ impl Issue {
 
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
     let Arguments { aircraft, action, value, ttl_ms, id, .. } = arguments;
+    let is_group = !matches!(aircraft, AircraftSelection::One(_));
+    if let Some(id) = id.as_ref().filter(|id| is_group && !id.contains(AIRCRAFT_PLACEHOLDER)) {
+        bail!(
+            "--id is {id:?}; for several aircraft it must contain {AIRCRAFT_PLACEHOLDER}, which stands for each number"
+        );
+    }
     let value = value::parse_value(action, &value)?;
     let request = CommandRequest { action: action.to_string(), value, ttl_ms, ..CommandRequest::default() };
     // A generated ID needs the gateway's reply, and an invalid argument must not.
@@ -109,7 +126,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
         confirm_hazard(&aircraft.to_string(), action.get_name())?;
     }
     let (may_be_retry, request) = (id.is_some(), CommandRequest { id: id.unwrap_or_default(), ..request });
-    let issue = Issue { request, time: Instant::now(), timeout, may_be_retry, is_json };
+    let issue = Issue { request, time: Instant::now(), timeout, may_be_retry, is_group, is_json };
     if may_be_retry {
         issue.print_id();
     }
@@ -123,8 +140,9 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
 fn uplink_to_aircraft(client: &Client, name: &AircraftName, spec: &CommandSpec, mut issue: Issue) -> Result<ExitCode> {
     let aircraft = match resolve_aircraft(client, name, issue.time + issue.timeout) {
         Ok(aircraft) => aircraft,
-        Err(error) => return issue.report_unresolved_name(error),
+        Err(error) => return issue.report_unsent(error.into()),
     };
+    issue.request.id = issue.format_id(aircraft);
     let timeout = issue.timeout.saturating_sub(issue.time.elapsed());
     let (is_unsent, mut unknown_id) = (Cell::new(!issue.may_be_retry), None);
     let is_final_rejection = |error: &ClientError| {
