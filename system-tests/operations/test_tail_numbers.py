@@ -67,7 +67,9 @@ def test_list_finds_each_tail_number_at_its_gateway(start_fleet: CreateFleet) ->
         Topology(aircraft_count=4, onboard_count=1, ground_count=2, gateway_count=2, fleet_settings=settings)
     )
     assert "aircraft N9" in run_client(fleet, "uplink D-ABCD,N9 set-heading 10", fleet.replicas, 2)
-    assert "2 executed" in run_client(fleet, "uplink d-abcd,1,9V-SKA set-heading 10 --id turn-{aircraft}", fleet.replicas)
+    assert "2 executed" in run_client(
+        fleet, "uplink d-abcd,1,9V-SKA set-heading 10 --id turn-{aircraft}", fleet.replicas
+    )
     assert [
         [row["id"] for row in fleet.api.list_rows(f"/gateways/{index}/v1/commands", "commands", {})] for index in (0, 1)
     ] == [

@@ -9,7 +9,9 @@ from dataclasses import replace
 import pytest
 
 from launcher import CreateFleet, Fleet, Machine, RecordingPhysics, Topology, wait_until
-from launcher.changes import run_change
+from launcher.api import Json
+from launcher.changes import add_administrator, run_change
+from launcher.network import drop_packets
 from launcher.traffic import send_steady_commands
 
 TOPOLOGY = Topology(aircraft_count=2, onboard_count=1, ground_count=2, gateway_count=2)
@@ -196,3 +198,21 @@ def test_telemetry_from_before_a_transfer_stays_readable(start_fleet: CreateFlee
     assert (points[0], later in points) == (first, True)
     source.kill()
     assert [gateway["index"] for gateway in target.api.get_json(path)["unreachable_gateways"]] == [0]
+
+
+def test_aircraft_stays_while_the_target_cannot_reach_it(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=2, gateway_count=2, is_routed=True))
+    source, target = fleet.replicas
+    add_administrator(fleet)
+
+    def get_change() -> Json:
+        changes = source.api.get_json("/gateways/0/v1/fleet")["changes"]
+        return changes[0] if changes else {"state": "running", "waits": []}
+
+    with drop_packets([target], fleet.onboard):
+        fleet.run_gerrow("transfer", "0", "--to-gateway=1", "--timeout-s=1", "--gateway", source.api.url)
+        wait_until(lambda: get_change()["state"] != "running" or get_change()["waits"], "the transfer waits or ends")
+        assert get_change()["state"] == "running"
+        assert source.api.post_command("cut", "cut-fuel-valve").body.get("state") == "executed"
+    wait_until(lambda: get_change()["state"] == "completed", "the transfer completes", 60)
+    assert target.api.retry_command("turn", "set-heading", value=10).body["state"] == "executed"

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use gerrow_changes::FleetFile;
 use gerrow_configuration::GatewayReplicas;
 use gerrow_record::Topology;
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,8 @@ impl FleetDescription {
         let added_tables = file.gateways.iter().take(self.gateway_count).skip(fleet.gateways.len());
         added_tables.for_each(|table| fleet.add_gateway(table.clone()));
         fleet.live.gateway_count = Some(self.gateway_count);
+        let host_names = spellings.into_keys().collect();
+        fleet.live.file = Some(FleetFile { host_names, tail_numbers: file.tail_numbers.clone() });
         Ok(fleet)
     }
 }

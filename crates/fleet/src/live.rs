@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use gerrow_changes::{Host, Inventory};
+use gerrow_changes::{FleetFile, Host, Inventory};
 use gerrow_configuration::{
     AircraftState, Configuration, GatewayReplicas, HostIdentity, ReplicaHosts, VerifiedConfiguration,
 };
@@ -32,6 +32,8 @@ pub struct LiveConfigurations {
     added_gateway_count: usize,
     /// That of the base layout, if [`Fleet::topology`] may differ.
     pub(crate) base_topology: Option<Topology>,
+    /// What the fleet file has in place of the base layout's values.
+    pub(crate) file: Option<FleetFile>,
     /// That of the key file, once the host follows configurations.
     secret_id: Option<u64>,
 }

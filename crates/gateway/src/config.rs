@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use gerrow_changes::{Inventory, Settings};
+use gerrow_changes::{FleetFile, Inventory, Settings};
 use gerrow_configuration::{Authority, AuthorityKey, Configuration};
 use gerrow_journal::FleetId;
 use gerrow_journal::replication::{MemberId, ReplicaLink};
@@ -69,7 +69,7 @@ pub struct ChangeAuthority {
     pub settings: Settings,
     pub inventory: Inventory,
     /// Without one, the tail numbers of each start replace the stored ones.
-    pub has_fleet_file: bool,
+    pub fleet_file: Option<FleetFile>,
     /// By host index, its address or [alias](gerrow_runtime::host_aliases).
     pub host_addresses: Vec<Ipv4Addr>,
     /// The same on every host.

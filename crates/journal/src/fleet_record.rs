@@ -9,7 +9,7 @@ use crate::owner::query_unless_damaged;
 use crate::raft_log::store_state;
 use crate::rebuild::create_log_position;
 use crate::schema::{VERSION, read_version};
-use crate::{FILE_NAME, JournalWriter};
+use crate::{CONFIRMED_CHANGES_KEY, FILE_NAME, JournalWriter};
 
 pub const FLEET_RECORD_KEY: &str = "fleet/record";
 /// Up to version 4, replicas merged their token files in this value.
@@ -31,7 +31,7 @@ pub fn mark_as_restored(data_directory: &Path) -> Result<()> {
 }
 
 impl JournalWriter {
-    /// Deletes the operators of a restored backup, which lacks the later revocations.
+    /// Deletes the operators of a restored backup, which lacks the later revocations, and marks its changes as unconfirmed.
     pub(crate) fn discard_restored_operators(&mut self) -> Result<()> {
         let marker_path = self.get_directory().join(RESTORE_MARKER_NAME);
         if !marker_path.try_exists()? {
@@ -40,8 +40,8 @@ impl JournalWriter {
         let log = self.read_log()?;
         self.apply_entries(&Vec::from_iter(log.entries.iter().filter(|entry| entry.index > log.applied.index)))?;
         self.run_transaction(true, |connection, state| {
-            connection
-                .execute("DELETE FROM stored_values WHERE key IN (?, ?)", [FLEET_RECORD_KEY, MERGED_TOKENS_KEY])?;
+            let keys = [FLEET_RECORD_KEY, MERGED_TOKENS_KEY, CONFIRMED_CHANGES_KEY];
+            connection.execute("DELETE FROM stored_values WHERE key IN (?, ?, ?)", keys)?;
             // The rows no longer follow from the log, so other replicas must copy them instead of replaying it.
             connection.execute("DELETE FROM raft_log", [])?;
             state.applied = create_log_position(state.last_event_id.max(1), 0)?;

@@ -69,6 +69,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use snapshot::SnapshotChunk;
 pub use start::open_for_gateway;
+pub use values::CONFIRMED_CHANGES_KEY;
 pub use writer::JournalWriter;
 
 const FILE_NAME: &str = "journal.sqlite";

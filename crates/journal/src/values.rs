@@ -9,6 +9,9 @@ use serde::de::DeserializeOwned;
 use super::checksum::encode_row;
 use super::{JournalView, StoredValue, query_rows};
 
+/// Each write of the fleet's changes includes it, and a restore deletes it.
+pub const CONFIRMED_CHANGES_KEY: &str = "changes/confirmed";
+
 pub fn find_value(connection: &Connection, key: &str) -> Result<Option<String>> {
     let mut values = query_rows::<StoredValue>(connection, "SELECT entry FROM stored_values WHERE key = ?", [key])?;
     Ok(values.pop().map(|value| value.json))

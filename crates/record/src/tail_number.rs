@@ -126,9 +126,18 @@ impl TailNumbers {
     }
 
     pub fn select_below(&self, aircraft_count: u32) -> Self {
-        let entries =
-            self.by_aircraft.range(..aircraft_count).map(|(&number, tail_number)| (number, tail_number.clone()));
-        BTreeMap::from_iter(entries).try_into().expect("a subset has no duplicates")
+        self.select_entries(|aircraft, _| aircraft < aircraft_count)
+    }
+
+    /// Returns those that `other` gives to no other aircraft.
+    pub fn select_undisputed(&self, other: &Self) -> Self {
+        self.select_entries(|aircraft, name| other.find_aircraft(name).is_none_or(|holder| holder == aircraft))
+    }
+
+    fn select_entries(&self, is_selected: impl Fn(u32, &TailNumber) -> bool) -> Self {
+        let mut by_aircraft = self.by_aircraft.clone();
+        by_aircraft.retain(|&aircraft, tail_number| is_selected(aircraft, tail_number));
+        by_aircraft.try_into().expect("a subset has no duplicates")
     }
 }
 

@@ -27,6 +27,10 @@ struct HostLink {
     is_survey_due: bool,
     /// `i64::MAX` during an exchange.
     next_exchange_ns: i64,
+    /// When the last exchange began.
+    start_ns: i64,
+    /// Of the last exchange that succeeded.
+    duration_ns: i64,
     /// Why the last exchange failed.
     failure: Option<String>,
 }
@@ -44,6 +48,11 @@ impl Exchanges {
     /// Withdraws the aircraft from every request that has not been sent.
     pub fn withdraw_requests(&mut self, aircraft: u32) {
         self.0.values_mut().for_each(|link| _ = link.requested.remove(&aircraft));
+    }
+
+    /// Returns the longest time that the last successful exchange with one of `host_indexes` took.
+    pub fn get_duration_ns(&self, host_indexes: impl IntoIterator<Item = usize>) -> i64 {
+        host_indexes.into_iter().filter_map(|index| Some(self.0.get(&index)?.duration_ns)).max().unwrap_or(0)
     }
 
     pub fn get_failure(&self, host_index: usize) -> Option<&str> {
@@ -130,7 +139,7 @@ impl Coordinator {
             if link.requested.is_empty() && !link.is_probe_due || now_ns < link.next_exchange_ns {
                 continue;
             }
-            (link.next_exchange_ns, link.is_probe_due) = (i64::MAX, false);
+            (link.start_ns, link.next_exchange_ns, link.is_probe_due) = (now_ns, i64::MAX, false);
             let (mut configurations, mut known_versions) = (Vec::new(), BTreeMap::new());
             for aircraft in std::mem::take(&mut link.requested) {
                 let (current, work) = (self.configurations.get(&aircraft), self.work.get(&aircraft));
@@ -162,6 +171,7 @@ impl Coordinator {
         let is_gateway_host = self.list_own_hosts().contains(&host_index);
         let link = self.exchanges.0.entry(host_index).or_default();
         (link.next_exchange_ns, link.failure, link.is_survey_due) = (now_ns + POLL_INTERVAL_NS, None, false);
+        link.duration_ns = now_ns - link.start_ns;
         newer.into_iter().for_each(|configuration| self.adopt_configuration(configuration));
         for report in reports {
             let is_outdated = |current: &Configuration| {
@@ -204,8 +214,11 @@ impl Coordinator {
             current.version > 0 && is_current(current) && !is_current(&newer)
                 || current.get_signing_generation() > newer.get_signing_generation()
         });
-        if is_known || is_regression || previous_gateway.is_none() && newer.gateway_index != self.settings.gateway_index
-        {
+        // One that this gateway was about to add is adopted, which ends that task.
+        let is_foreign = previous_gateway.is_none()
+            && newer.gateway_index != self.settings.gateway_index
+            && !self.is_changing(newer.aircraft);
+        if is_known || is_regression || is_foreign {
             return;
         }
         self.add_unknown_hosts(&newer);

@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gerrow_api::changes::HostState;
 use gerrow_configuration::{AircraftReport, Configuration};
 use gerrow_record::{Process, ProcessSet};
 
@@ -25,6 +26,7 @@ const MAX_OPEN_STEPS: usize = 256;
 const MAX_OPEN_STEPS_PER_TARGET: usize = 32;
 /// An older report doesn't show that its host is up.
 const MAX_REPORT_AGE_NS: i64 = 5000 * MILLISECOND_NS;
+/// These two are in addition to the time of the exchanges.
 const STOP_TIMEOUT_NS: i64 = 300 * MILLISECOND_NS;
 const FENCE_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
 /// For a target that is unreachable or reports a failure.
@@ -282,6 +284,11 @@ impl Coordinator {
         hosts.retain(|&index| {
             (needs_every_host || self.is_host_required(task, index) || needs_replicas(index)) && !is_prepared(index)
         });
+        // The inventory may lack an aircraft that flies: another gateway may have it, or the journal may be stale.
+        let others =
+            self.inventory.hosts.iter().filter(|(_, host)| current.is_none() && host.state != HostState::Removed);
+        let is_unasked = |&index: &usize| !work.reports.contains_key(&index) && self.is_reachable(index);
+        hosts.extend(others.map(|(&index, _)| index).filter(is_unasked));
         let health = current
             .filter(|_| !matches!(task.goal, Goal::FollowGateway | Goal::FollowKeyFiles))
             .map_or(Ok(()), |current| self.check_health(check, current, task, step.changed));
@@ -416,10 +423,13 @@ impl Coordinator {
         let current = &self.configurations[&check.aircraft];
         let mut lagging = current.list_hosts();
         lagging.extend(self.list_own_hosts().into_iter().chain(step.task.get_source()));
+        // A delivery can wait for the exchange before it.
+        let delivery_ns = 2 * self.exchanges.get_duration_ns(lagging.iter().copied());
+        let (stop_timeout_ns, fence_timeout_ns) = (STOP_TIMEOUT_NS + delivery_ns, FENCE_TIMEOUT_NS + 2 * delivery_ns);
         lagging.retain(|&index| !work.has_version(index, current.version));
         // The others get the version too, if they answer.
         let is_required = |index| current.hosts.contains_key(&index) && self.is_host_required(step.task, index);
-        let is_answering = |index| elapsed_ns < FENCE_TIMEOUT_NS && self.exchanges.get_failure(index).is_none();
+        let is_answering = |index| elapsed_ns < fence_timeout_ns && self.exchanges.get_failure(index).is_none();
         let awaited =
             BTreeSet::from_iter(lagging.iter().copied().filter(|&index| is_required(index) || is_answering(index)));
         let is_peer = |index: &usize| ![step.target, step.task.get_source()].contains(&Some(*index));
@@ -430,7 +440,7 @@ impl Coordinator {
                 .task
                 .get_source()
                 .or(step.target)
-                .filter(|index| elapsed_ns < STOP_TIMEOUT_NS && is_unstopped(index));
+                .filter(|index| elapsed_ns < stop_timeout_ns && is_unstopped(index));
             self.await_hosts(check, work, source.into_iter().collect())?;
             work.phase = Phase::Fencing;
         }

@@ -7,6 +7,7 @@ mod exchanges;
 mod lifecycle;
 mod observation;
 mod requests;
+mod restores;
 mod transfers;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use gerrow_record::Process;
 use self::exchanges::Exchanges;
 use self::lifecycle::AircraftWork;
 pub use self::requests::Submission;
+pub use self::restores::FleetFile;
 use crate::placement::{Placement, Usage};
 use crate::records::History;
 use crate::{Inventory, Records, Settings};

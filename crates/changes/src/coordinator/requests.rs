@@ -67,7 +67,35 @@ impl Coordinator {
         }
         let mut planner = Planner::new(self.get_placement(), &self.configurations);
         planner.plan_change(change)?;
+        if let Some(id) = self.find_opposed_change(change, &planner.goals) {
+            return Err(ApiError::Conflict(format!(
+                "change {id} is still running, and would undo this one; wait for it, or run `gerrow changes --cancel {id}` first"
+            )));
+        }
         self.verify_replica_names(&planner).map(|()| planner)
+    }
+
+    /// The planner sees the aircraft's configurations, and not the tasks that will alter them. `goals` are those of `change`.
+    fn find_opposed_change(&self, change: &Change, goals: &[(u32, Goal)]) -> Option<&str> {
+        let is_opposed = |number: u32, task: &Task| match (change, task.goal) {
+            (&Change::Park { aircraft, is_parked }, Goal::Park { is_parked: other }) => {
+                aircraft == number && is_parked != other
+            }
+            (&Change::Undrain { host_index }, Goal::Move(Move { source, cause: MoveCause::Drain, .. })) => {
+                host_index == source
+            }
+            (Change::Deploy(deployment), Goal::Deploy(other)) => {
+                let is_named = deployment.aircraft.is_empty() || deployment.aircraft.contains(&number);
+                let is_rollback = matches!(deployment.target, DeploymentTarget::Predecessor { .. });
+                let is_reached = is_named && !is_rollback && goals.iter().all(|goal| goal.0 != number);
+                is_reached && self.configurations.get(&number).is_some_and(|own| own.rollout.current != other.release)
+            }
+            _ => false,
+        };
+        let mut tasks =
+            self.work.iter().flat_map(|(&number, work)| work.queue.tasks.iter().map(move |task| (number, task)));
+        let revision = tasks.find_map(|(number, task)| task.revision.filter(|_| is_opposed(number, task)))?;
+        Some(&self.history.changes.iter().find(|change| change.revision == revision)?.id)
     }
 
     /// After a replacement, only the configurations of a gateway's aircraft tell its hosts that they run its replicas.

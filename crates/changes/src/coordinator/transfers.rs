@@ -3,6 +3,8 @@
 //! The source stores that it has *handed over* the aircraft, and never signs a version for it again. It then offers its last
 //! configuration until the target has installed the next one. So at most one of them changes the aircraft.
 
+use std::collections::BTreeSet;
+
 use gerrow_api::changes::HostState;
 use gerrow_configuration::Configuration;
 use gerrow_record::ProcessSet;
@@ -25,6 +27,14 @@ impl Coordinator {
     /// Yields each aircraft whose rows are due at another gateway, with that gateway's index.
     pub fn iter_transfers(&self) -> impl Iterator<Item = (u32, usize)> {
         self.work.iter().filter_map(|(&aircraft, work)| Some((aircraft, work.find_transfer_target()?)))
+    }
+
+    /// Returns the names of the hosts that run the aircraft's onboard processes.
+    pub fn list_onboard_names(&self, aircraft: u32) -> Vec<String> {
+        let Some(current) = self.configurations.get(&aircraft) else { return Vec::new() };
+        let indexes =
+            BTreeSet::from_iter(current.topology.iter_onboard().map(|process| current.get_slot(process).host_index));
+        indexes.iter().map(|index| current.hosts[index].name.clone()).collect()
     }
 
     /// Returns whether the aircraft is this gateway's to change.

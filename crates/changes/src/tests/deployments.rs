@@ -138,3 +138,12 @@ fn rollback_is_refused_while_its_release_is_being_deployed() {
     world.finish_changes();
     assert_releases(&world, &[None]);
 }
+
+#[test]
+fn current_release_is_not_reported_as_deployed_while_another_waits() {
+    let mut world = World::new(1, 6);
+    world.hosts.down.insert(1);
+    world.submit_change("next", create_deployment(create_release(1, 0), &[])).unwrap();
+    let error = world.submit_change("back", create_change(DeploymentTarget::HostExecutables, &[])).unwrap_err();
+    assert!(error.to_string().contains("gerrow changes --cancel next"), "{error}");
+}

@@ -4,6 +4,7 @@ mod key_files;
 mod world;
 
 use gerrow_api::changes::ChangeState;
+use gerrow_configuration::Configuration;
 use gerrow_record::Process;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -75,6 +76,39 @@ fn processes_return_if_their_new_host_dies_after_the_fence() {
     world.finish_changes();
     let slot = world.coordinator.get_configurations()[&0].get_slot(Process::CHANNELS[0]);
     assert_eq!((slot.host_index, slot.slot_version), (0, 2));
+}
+
+/// An old channel and sensor that still run, and reach only some of their peers, can cost every frame.
+#[test]
+fn old_host_stops_before_the_others_fence_it_on_a_long_link() {
+    let mut world = World::new(1, 8);
+    world.exchange_delays_ns =
+        (0..8).map(|index| (index, if index == 0 { 2_400_000_000 } else { 1_200_000_000 })).collect();
+    world.restart_coordinator(0);
+    world.coordinator.request_move(0, move_first_channel(7)).unwrap();
+    let mut order = Vec::new();
+    for _ in 0..1000 {
+        world.run_tick(usize::MAX);
+        let has_moved = |index: &usize| world.hosts.installed.get(&(*index, 0)).is_some_and(|own| own.version > 0);
+        order.extend(Vec::from_iter((0..8).filter(has_moved).filter(|index| !order.contains(index))));
+    }
+    assert_eq!(order, [0, 1, 2, 3, 4, 5, 7]);
+}
+
+#[test]
+fn change_is_refused_while_an_earlier_one_waits_to_undo_it() {
+    let park = |is_parked| Change::Park { aircraft: 0, is_parked };
+    for (earlier, later) in
+        [(park(true), park(false)), (Change::Drain { host_index: 0 }, Change::Undrain { host_index: 0 })]
+    {
+        let mut world = World::new(1, 8);
+        world.hosts.down.insert(1);
+        world.submit_change("earlier", earlier).unwrap();
+        let error = world.submit_change("later", later.clone()).unwrap_err().to_string();
+        assert!(error.contains("gerrow changes --cancel earlier"), "{error}");
+        world.coordinator.cancel_change("earlier").unwrap();
+        world.submit_change("later", later).unwrap();
+    }
 }
 
 #[test]
@@ -162,6 +196,32 @@ fn empty_journal_continues_from_the_hosts() {
     world.finish_changes();
     assert_eq!(world.journal.configurations, expected);
     assert_eq!(world.list_loads().len(), 9);
+}
+
+#[test]
+fn p2_aircraft_that_flies_is_not_added_again() {
+    for gateway_index in [0, 1] {
+        let mut world = World::new(1, 12);
+        world.submit_change("grow", Change::AddAircraft).unwrap();
+        world.finish_changes();
+        world.submit_change("retire", Change::RetireAircraft { aircraft: 0 }).unwrap();
+        world.finish_changes();
+        let flying = Configuration { gateway_index, ..std::mem::take(&mut world.journal).configurations[&1].clone() };
+        world.delivered.insert((1, flying.version), flying.clone());
+        // Only the hosts that run the aircraft know it, and a new placement would be on the others.
+        world
+            .hosts
+            .installed
+            .retain(|&(host_index, aircraft), _| aircraft == 0 || flying.hosts.contains_key(&host_index));
+        world.hosts.installed.retain(|&key, _| key != (flying.get_slot(Process::AIRFRAME).host_index, 1));
+        world.hosts.installed.values_mut().filter(|own| own.aircraft == 1).for_each(|own| *own = flying.clone());
+        world.restart_coordinator(1000);
+        world.run_for(1);
+        world.submit_change("add", Change::AddAircraft).unwrap();
+        world.run_for(30);
+        assert!(world.coordinator.is_idle());
+        assert_eq!(world.coordinator.get_configurations()[&1], flying, "gateway_index {gateway_index}");
+    }
 }
 
 #[test]

@@ -117,6 +117,10 @@ pub struct World {
     size: (u32, usize),
     /// The secret's ID and the lanes of the key files, from the next start of the coordinator.
     pub key_set: (u64, Topology),
+    /// The time that an exchange with a host takes, by host index.
+    pub exchange_delays_ns: BTreeMap<usize, i64>,
+    /// Each with the time at which it is performed.
+    delayed_actions: Vec<(i64, Action)>,
 }
 
 fn create_coordinator(
@@ -148,7 +152,8 @@ impl World {
             let indexes = base.hosts.keys().chain([&GATEWAY_HOST]);
             hosts.installed.extend(indexes.map(|&index| ((index, base.aircraft), base.clone())));
         }
-        Self { coordinator, journal: Records::default(), hosts, delivered: BTreeMap::new(), size, key_set }
+        let (journal, delivered, exchange_delays_ns, delayed_actions) = Default::default();
+        Self { coordinator, journal, hosts, delivered, size, key_set, exchange_delays_ns, delayed_actions }
     }
 
     pub fn restart_coordinator(&mut self, min_version: u64) {
@@ -165,7 +170,15 @@ impl World {
     /// Performs the first `max_action_count` actions of one poll. Restart the coordinator unless those are all.
     pub fn run_tick(&mut self, max_action_count: usize) {
         self.hosts.now_ns += TICK_NS;
-        for action in self.coordinator.poll_actions(self.hosts.now_ns, &self.hosts).into_iter().take(max_action_count) {
+        let now_ns = self.hosts.now_ns;
+        for action in self.coordinator.poll_actions(now_ns, &self.hosts).into_iter().take(max_action_count) {
+            let delay_ns = match &action {
+                Action::Exchange { host, .. } => self.exchange_delays_ns.get(&host.index).copied().unwrap_or(0),
+                Action::Store(_) => 0,
+            };
+            self.delayed_actions.push((now_ns + delay_ns, action));
+        }
+        for (_, action) in Vec::from_iter(self.delayed_actions.extract_if(.., |(due_ns, _)| *due_ns <= now_ns)) {
             match action {
                 Action::Store(write) => {
                     self.journal.merge_write(write);

@@ -108,6 +108,8 @@ impl Changes {
         let (fleet, own_index) = (&plan.addresses.fleet, plan.config.host_index);
         let sides =
             [fleet.list_configured_hosts(aircraft), fleet.get_gateway(aircraft).host_indexes.iter().copied().collect()];
+        // The key files have the base layout.
+        let is_far_dependent = !sides[1].contains(&own_index) && fleet.get_configuration(aircraft).is_some();
         let (near, far): (Vec<_>, Vec<_>) = sides.into_iter().partition(|side| side.contains(&own_index));
         let list_addresses = |sides: Vec<BTreeSet<usize>>| {
             let others = sides.into_iter().flatten().filter(|&host_index| host_index != own_index);
@@ -115,7 +117,11 @@ impl Changes {
                 .map(|host_index| SocketAddrV4::new(plan.addresses.get_host_address(host_index), status_port))
                 .collect()
         };
-        let contacts = (!near.is_empty()).then(|| Contacts { near: list_addresses(near), far: list_addresses(far) });
+        let contacts = (!near.is_empty()).then(|| Contacts {
+            near: list_addresses(near),
+            far: list_addresses(far),
+            is_far_dependent,
+        });
         self.gossip.set_contacts(aircraft, contacts);
     }
 }

@@ -113,7 +113,7 @@ fn create_change_authority(
             fixed_settings: fleet.list_fixed_settings(),
         },
         inventory: fleet.create_inventory(&keys.identities),
-        has_fleet_file: description.is_some(),
+        fleet_file: fleet.live.file.clone(),
         status_port: fleet.get_status_port(),
     })
 }

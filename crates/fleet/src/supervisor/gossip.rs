@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use gerrow_configuration::{HostRequest, exchange_with_host};
 use gerrow_runtime::host_aliases::resolve_ipv4_address;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::store::ConfigurationStore;
 
 /// The time between two exchanges, after the first with each host.
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest time between two exchanges with a gateway. Each takes about 1 kB of the ground link.
+const MAX_FAR_INTERVAL: Duration = Duration::from_secs(60);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The status ports of the other hosts that keep one aircraft's configuration.
@@ -23,6 +25,9 @@ pub struct Contacts {
     pub near: Vec<SocketAddrV4>,
     /// Asked only after a start, in case all of `near` have left the fleet.
     pub far: Vec<SocketAddrV4>,
+    /// Whether `far` are a gateway's hosts, which after the loss of their disks learn only from `near` that they serve the
+    /// aircraft. One of them is then also asked from time to time.
+    pub is_far_dependent: bool,
 }
 
 /// Dropping it ends the thread.
@@ -101,9 +106,16 @@ fn run_rounds(
         plan_round(contacts, select_announced).iter().for_each(|(address, aircraft)| exchange(*address, aircraft));
         result == Err(RecvTimeoutError::Disconnected)
     };
+    let mut far_time = Instant::now();
     for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
-        let round = plan_round(contacts, |_, Contacts { near, far }| {
-            near.iter().chain(far.iter().filter(|_| is_first)).copied().collect()
+        let is_far_due = Instant::now() >= far_time;
+        if is_far_due {
+            // An aircraft's hosts start together, and should take turns.
+            far_time = Instant::now() + MAX_FAR_INTERVAL.mul_f64(rand::random());
+        }
+        let round = plan_round(contacts, |_, Contacts { near, far, is_far_dependent }| {
+            let far_count = if is_first { far.len() } else { usize::from(is_far_due && *is_far_dependent) };
+            near.iter().chain(far.choose_multiple(&mut rand::rng(), far_count)).copied().collect()
         });
         for (address, aircraft) in &round {
             exchange(*address, aircraft);
@@ -151,8 +163,8 @@ mod tests {
         let list_addresses =
             |ports: &[u16]| Vec::from_iter(ports.iter().map(|&port| SocketAddrV4::new(Ipv4Addr::LOCALHOST, port)));
         let contacts = Mutex::new(BTreeMap::from([
-            (0, Contacts { near: list_addresses(&[1, 2, 3]), far: list_addresses(&[9]) }),
-            (1, Contacts { near: list_addresses(&[3, 4]), far: list_addresses(&[9]) }),
+            (0, Contacts { near: list_addresses(&[1, 2, 3]), far: list_addresses(&[9]), is_far_dependent: false }),
+            (1, Contacts { near: list_addresses(&[3, 4]), far: list_addresses(&[9]), is_far_dependent: false }),
         ]));
         let ((sender, announcements), exchanges) = (mpsc::channel(), RefCell::new(Vec::new()));
         sender.send(0).unwrap();

@@ -113,3 +113,20 @@ pub fn fetch_identity(config: &ChangeAuthority, name: &str, gets_replica: bool) 
     }
     Ok(report.identity)
 }
+
+/// Succeeds if one of the hosts with `names` answers.
+pub fn probe_hosts(config: &ChangeAuthority, names: &[String]) -> Result<(), ApiError> {
+    let results = std::thread::scope(|scope| {
+        let start_probe = |name| scope.spawn(move || send_request(config, name, None, &HostRequest::default()));
+        let probes = Vec::from_iter(names.iter().map(String::as_str).map(start_probe));
+        Vec::from_iter(probes.into_iter().map(|probe| probe.join().expect("no probe panics")))
+    });
+    match results.iter().all(Result::is_err) {
+        true => Err(ApiError::Unavailable(format!(
+            "none of the aircraft's hosts ({}) answers it on TCP port {}",
+            names.join(", "),
+            config.status_port
+        ))),
+        false => Ok(()),
+    }
+}

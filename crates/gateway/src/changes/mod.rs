@@ -20,7 +20,7 @@ use gerrow_journal::JournalReader;
 use gerrow_journal::inbox::Request;
 use gerrow_journal::replication::get_epoch;
 use gerrow_protocol::lateness::LatenessSample;
-use gerrow_record::Process;
+use gerrow_record::{Process, TailNumbers};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 use gerrow_uplink::Health;
@@ -52,6 +52,8 @@ pub struct ServiceHandle {
     pub inputs: Sender<Input>,
     /// The key of the journal's value from which the roster follows.
     pub inventory_key: String,
+    /// Those of this machine's fleet file, the added aircraft's included.
+    pub file_tail_numbers: TailNumbers,
 }
 
 struct Service {
@@ -67,7 +69,12 @@ struct Service {
 pub fn start_service(gateway: &Gateway, config: ChangeAuthority, reader: JournalReader) -> Result<()> {
     let ((inputs, queue), config) = (mpsc::channel(), Arc::new(config));
     let (store, hosts) = (Store::new(gateway.clone(), reader, &config.layout_id), HostClient::new(config.clone()));
-    gateway.set_change_service(ServiceHandle { inputs: inputs.clone(), inventory_key: store.get_inventory_key() });
+    let file_tail_numbers = config.fleet_file.clone().unwrap_or_default().tail_numbers;
+    gateway.set_change_service(ServiceHandle {
+        inputs: inputs.clone(),
+        inventory_key: store.get_inventory_key(),
+        file_tail_numbers,
+    });
     let mut service =
         Service { gateway: gateway.clone(), config, store, hosts, runtime: tokio::runtime::Handle::current(), inputs };
     tokio::spawn(serve_transfers(gateway.clone()));
@@ -120,7 +127,7 @@ impl Service {
 
     fn coordinate_changes(&mut self, term: u64, queue: &Receiver<Input>) -> Result<()> {
         let ChangeAuthority { settings, inventory, base_configurations, .. } = ChangeAuthority::clone(&self.config);
-        let mut stored = self.store.read_records()?;
+        let (mut stored, is_confirmed) = (self.store.read_records()?, self.store.are_records_confirmed()?);
         if stored.inventory.is_none() && settings.is_added_gateway(settings.gateway_index) {
             let fetched = self.runtime.block_on(fetch_inventory(&self.gateway));
             stored.inventory = Some(fetched.context("cannot copy the list of hosts and aircraft from gateway 0")?);
@@ -128,8 +135,11 @@ impl Service {
         }
         // A journal can lose commits only when its epoch rises.
         let mut coordinator = Coordinator::new(settings, inventory, base_configurations, stored, get_epoch(term));
-        if coordinator.get_inventory().tail_numbers.is_none() || !self.config.has_fleet_file {
+        if coordinator.get_inventory().tail_numbers.is_none() || self.config.fleet_file.is_none() {
             coordinator.set_tail_numbers(self.gateway.get_base_tail_numbers());
+        }
+        if !is_confirmed {
+            coordinator.discard_unconfirmed_records(self.config.fleet_file.as_ref());
         }
         coordinator.survey_hosts();
         self.hosts.surveyed_hosts.clear();

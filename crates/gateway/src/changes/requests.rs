@@ -9,7 +9,7 @@ use gerrow_journal::inbox::{ReplySender, Request};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::hosts::fetch_identity;
+use super::hosts::{fetch_identity, probe_hosts};
 use super::transfers::TransferCall;
 use super::{Input, Service};
 
@@ -25,6 +25,11 @@ pub enum ChangeCall {
 }
 
 impl ChangeCall {
+    fn get_probed_names(&self) -> Option<&[String]> {
+        let Self::Transfer(call) = self else { return None };
+        if let TransferCall::ProbeHosts { names } = &**call { Some(names) } else { None }
+    }
+
     /// Returns the hosts that an `apply` adds, and those that get a gateway's replica, each with whether it does.
     fn list_unverified_hosts(&self, coordinator: &Coordinator) -> Vec<(String, bool)> {
         let (Self::Plan(FleetChange::Apply(fleet))
@@ -93,12 +98,15 @@ impl Service {
             Err(error) => return Some((request.reply, Err(ApiError::Invalid(error.to_string())))),
         };
         let names = call.list_unverified_hosts(coordinator);
-        if added_hosts.is_none() && !names.is_empty() {
+        if added_hosts.is_none() && (!names.is_empty() || call.get_probed_names().is_some()) {
             let (config, inputs) = (self.config.clone(), self.inputs.clone());
             let _ = std::thread::Builder::new().spawn(move || {
-                let added_hosts = Some(
-                    names.iter().map(|(name, gets_replica)| fetch_identity(&config, name, *gets_replica)).collect(),
-                );
+                let added_hosts = Some(match call.get_probed_names() {
+                    Some(names) => probe_hosts(&config, names).map(|()| Vec::new()),
+                    None => {
+                        names.iter().map(|(name, gets_replica)| fetch_identity(&config, name, *gets_replica)).collect()
+                    }
+                });
                 let _ = inputs.send(Input::Request { term, request, added_hosts });
             });
             return None;

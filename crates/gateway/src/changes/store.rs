@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use gerrow_changes::Records;
 use gerrow_gateway_core::operation::{Operation, Reply};
 use gerrow_journal::inbox::{Input, Request};
-use gerrow_journal::{JournalReader, JournalView, StoredValue, ValueEdit};
+use gerrow_journal::{CONFIRMED_CHANGES_KEY, JournalReader, JournalView, StoredValue, ValueEdit};
 use gerrow_record::CommandState;
 use gerrow_uplink::CommandRecord;
 use serde::Serialize;
@@ -64,12 +64,18 @@ impl Store {
         })
     }
 
+    /// Returns false for an empty or a restored journal, until the next [`Self::write_records`].
+    pub fn are_records_confirmed(&self) -> Result<bool> {
+        Ok(self.reader.begin_read()?.find_value(CONFIRMED_CHANGES_KEY)?.is_some())
+    }
+
     pub fn write_records(&self, term: u64, records: &Records) -> Result<()> {
         let mut values = encode_table(&self.format_key(CONFIGURATIONS_KEY), &records.configurations);
         values.extend(encode_table(&self.format_key(QUEUES_KEY), &records.queues));
         values.extend(records.inventory.iter().map(|value| StoredValue::encode_json(self.get_inventory_key(), value)));
         values
             .extend(records.history.iter().map(|value| StoredValue::encode_json(self.format_key(HISTORY_KEY), value)));
+        values.push(StoredValue::encode_json(CONFIRMED_CHANGES_KEY.into(), &true));
         self.commit_edit(term, ValueEdit::Put(values))?;
         if records.inventory.is_some() {
             self.refresh_roster();

@@ -1,6 +1,6 @@
 //! Sends an aircraft's rows and its configuration to another gateway, and receives those of others.
 //!
-//! 1. The source copies the final commands, while the aircraft takes new ones.
+//! 1. The source copies the final commands, while the aircraft takes new ones. The target shows that it reaches the aircraft.
 //! 2. It *pauses* the aircraft: it takes only protective commands, waits for the open ones, and copies those too. A failure
 //!    or a timeout ends the pause, and the source serves the aircraft as before.
 //! 3. It hands the aircraft over, which is the commit point, and so refuses every new command.
@@ -49,6 +49,8 @@ pub enum TransferCall {
     Report { aircraft: u32, result: Result<Configuration, String> },
     /// To the target's leader. Without `rows`, it only shows that the target commits, and can sign as the source does.
     Import { aircraft: u32, rows: Option<String>, authority_generation: u8 },
+    /// To the target's leader. It fails unless that can exchange configurations with one of the hosts, which tells the others.
+    ProbeHosts { names: Vec<String> },
     /// To the target's leader. The reply is its own configuration, or null until it has installed that.
     Offer { configuration: Configuration, values: Vec<StoredValue> },
 }
@@ -83,6 +85,8 @@ impl Service {
                 let rows = rows.map_err(|error| ApiError::Invalid(error.to_string()))?;
                 json!(commit_edit(rows.map_or(ValueEdit::Put(Vec::new()), ValueEdit::ImportRows))?)
             }
+            // The request has waited for the hosts.
+            TransferCall::ProbeHosts { .. } => json!(()),
             TransferCall::Offer { configuration, values } => {
                 if coordinator.is_arrival_new(&configuration) {
                     commit_edit(ValueEdit::Put(values))?;
@@ -128,7 +132,9 @@ impl Transfers {
         for (aircraft, gateway_index) in due {
             if self.tasks.len() < MAX_RUNNING_TRANSFERS && !self.tasks.contains_key(&(aircraft, gateway_index)) {
                 let directory = self.gateway.get_data_directory().to_owned();
+                let host_names = coordinator.list_onboard_names(aircraft);
                 let transfer = Transfer {
+                    host_names,
                     gateway: self.gateway.clone(),
                     directory,
                     aircraft,
@@ -150,6 +156,8 @@ impl Drop for Transfers {
 struct Transfer {
     gateway: Gateway,
     directory: PathBuf,
+    /// Of the aircraft's onboard processes.
+    host_names: Vec<String>,
     aircraft: u32,
     gateway_index: usize,
     authority_generation: u8,
@@ -207,6 +215,7 @@ impl Transfer {
 
         let mut pause = None;
         if !self.gateway.list_refusals().contains_key(&aircraft) {
+            call_target::<()>(&mut connection, &TransferCall::ProbeHosts { names: self.host_names.clone() }).await?;
             self.wait_until_commands_flow().await?;
             pause = Some(self.gateway.pause_aircraft(aircraft));
             let copy_rows = async {

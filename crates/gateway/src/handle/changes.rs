@@ -7,7 +7,7 @@ use gerrow_api::{ApiError, Command, Update};
 use gerrow_changes::Inventory;
 use gerrow_gateway_core::operation::{Operation, Reply};
 use gerrow_journal::inbox::Request;
-use gerrow_journal::{JournalReader, JournalView};
+use gerrow_journal::{CONFIRMED_CHANGES_KEY, JournalReader, JournalView};
 use gerrow_protocol::lateness::LatenessSample;
 use gerrow_record::{AircraftName, Process, TailNumbers};
 use gerrow_runtime::clock::read_monotonic_ns;
@@ -73,7 +73,11 @@ impl Gateway {
         }
         let inventory: Inventory = inventory_json.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default();
         let has_stored_tail_numbers = inventory.tail_numbers.is_some();
-        let tail_numbers = inventory.tail_numbers.unwrap_or_else(|| self.0.base_tail_numbers.clone());
+        let mut tail_numbers = inventory.tail_numbers.unwrap_or_else(|| self.0.base_tail_numbers.clone());
+        // The coordinator will store the same, and a request can arrive before that.
+        if let (Some(service), None) = (self.0.change_service.get(), view.find_value(CONFIRMED_CHANGES_KEY)?) {
+            tail_numbers = tail_numbers.select_undisputed(&service.file_tail_numbers);
+        }
         let Inventory { retired_aircraft, gateway_indexes, .. } = inventory;
         Ok(Arc::new(Roster {
             tail_numbers,

@@ -1,0 +1,39 @@
+//! What the coordinator does not take from a journal that was restored or lost, since a later change may have undone it.
+
+use std::collections::BTreeSet;
+
+use gerrow_api::changes::{ChangeState, HostRole, HostState};
+use gerrow_record::TailNumbers;
+use serde::{Deserialize, Serialize};
+
+use super::Coordinator;
+
+/// The parts of this machine's fleet file that `gerrow apply` changes. They can be newer or older than a backup's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetFile {
+    /// In lower case.
+    pub host_names: BTreeSet<String>,
+    pub tail_numbers: TailNumbers,
+}
+
+impl Coordinator {
+    /// Cancels the running changes, drains the onboard hosts that `file` lacks, and drops the tail numbers that it gives to
+    /// other aircraft. Each of these is safe whichever of the two is the newer.
+    pub fn discard_unconfirmed_records(&mut self, file: Option<&FleetFile>) {
+        for change in self.describe_fleet().changes.iter().filter(|change| change.state == ChangeState::Running) {
+            self.cancel_change(&change.id).expect("the history has the change");
+        }
+        let (Some(file), mut inventory) = (file, self.inventory.clone()) else { return };
+        for host in inventory.hosts.values_mut() {
+            let is_listed = file.host_names.contains(&host.identity.name.to_ascii_lowercase());
+            if (host.role, host.state, is_listed) == (HostRole::Onboard, HostState::Active, false) {
+                host.state = HostState::Drained;
+            }
+        }
+        inventory.tail_numbers = inventory.tail_numbers.map(|stored| stored.select_undisputed(&file.tail_numbers));
+        if inventory != self.inventory {
+            self.unwritten.inventory = Some(inventory.clone());
+            self.inventory = inventory;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+"""A gateway whose journal lacks later changes of the fleet undoes none of them."""
+
+from dataclasses import replace
+
+import pytest
+
+from launcher import CreateFleet, Fleet, Process, RecordingPhysics, Topology, require_setup, wait_until
+from launcher.changes import change_topology, prepare_hosts, run_change
+
+BACKUP = "journal.backup"
+TWO_GATEWAYS = Topology(aircraft_count=2, onboard_count=6, ground_count=2, gateway_count=2, has_airframe_host=True)
+TWO_AIRCRAFT = Topology(aircraft_count=2, onboard_count=1, ground_count=1)
+
+
+def back_up_journal(fleet: Fleet) -> None:
+    fleet.read_output("backup", BACKUP, "--data-directory", fleet.replicas[0].address)
+
+
+def replace_journal(fleet: Fleet, has_backup: bool = True) -> None:
+    """Gives the last gateway an empty disk, and the current fleet file."""
+    gateway = fleet.replicas[-1]
+    gateway.stop()
+    gateway.erase_disk()
+    if has_backup:
+        fleet.read_output("restore", BACKUP, "--data-directory", gateway.address)
+    gateway.start()
+    fleet.wait_until_healthy()
+
+
+def apply_topology(fleet: Fleet, topology: Topology) -> None:
+    (fleet.root / "fleet.toml").write_text(topology.format_fleet_file())
+    run_change(fleet, "apply", "fleet.toml")
+
+
+def list_channels(fleet: Fleet, aircraft: int) -> list[Process]:
+    return [fleet.get_process(f"channel:{index}", aircraft) for index in range(3)]
+
+
+def test_gateway_that_returns_adds_no_flying_aircraft_again(start_fleet: CreateFleet) -> None:
+    """API-1, with no fault."""
+    fleet, one_gateway = start_fleet(TWO_GATEWAYS), replace(TWO_GATEWAYS, ground_count=1, gateway_count=1)
+    change_topology(fleet, one_gateway)
+    fleet.add_machines(replace(one_gateway, aircraft_count=3))
+    apply_topology(fleet, fleet.topology)
+    expected, channels = fleet.api.retry_command("drop", "release-cargo", aircraft=2).body, list_channels(fleet, 2)
+    fleet.apply_topology(replace(TWO_GATEWAYS, aircraft_count=3, ground_indexes=(0, 2)))
+    fleet.replicas[0].stop()
+    fleet.start_machines()
+    fleet.wait_until_healthy()
+    run_change(fleet, "apply", "fleet.toml")
+    assert list_channels(fleet, 2) == channels
+    assert fleet.api.retry_command("drop", "release-cargo", aircraft=2).body["stages"] == expected["stages"]
+
+
+def test_empty_journal_adds_no_aircraft_of_another_gateway_again(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(TWO_GATEWAYS)
+    apply_topology(fleet, replace(TWO_GATEWAYS, aircraft_count=3))
+    run_change(fleet, "transfer", "2", "--to-gateway=0")
+    channels = list_channels(fleet, 2)
+    replace_journal(fleet, has_backup=False)
+    run_change(fleet, "apply", "fleet.toml")
+    assert list_channels(fleet, 2) == channels
+
+
+def start_grown_fleet(start_fleet: CreateFleet) -> Fleet:
+    """After the backup, aircraft 1 is added on six added hosts."""
+    fleet = start_fleet(Topology(onboard_count=6, ground_count=1))
+    back_up_journal(fleet)
+    prepare_hosts(fleet, replace(fleet.topology, aircraft_count=2, onboard_count=12))
+    run_change(fleet, "apply", "fleet.toml")
+    return fleet
+
+
+def test_aircraft_on_added_hosts_returns_to_a_restored_gateway(start_fleet: CreateFleet) -> None:
+    fleet = start_grown_fleet(start_fleet)
+    replace_journal(fleet)
+    wait_until(lambda: fleet.api.send_request("GET", "/v1/aircraft/1").status == 200, "aircraft 1 is served", 90)
+    fleet.wait_until_healthy()
+    assert fleet.api.retry_command("cut", "cut-fuel-valve", aircraft=1).body["state"] == "executed"
+
+
+def test_restored_gateway_starts_no_second_copy_of_an_aircraft(start_fleet: CreateFleet) -> None:
+    """P2. The retirement makes the first hosts the idlest."""
+    fleet = start_grown_fleet(start_fleet)
+    expected_frame = fleet.api.retry_command("drop", "release-cargo", aircraft=1).body["executed_frame"]
+    run_change(fleet, "park", "0")
+    apply_topology(fleet, replace(fleet.topology, fleet_settings={"retired_aircraft": [0]}))
+    channels = list_channels(fleet, 1)
+    replace_journal(fleet)
+    run_change(fleet, "apply", "fleet.toml")
+    assert fleet.api.retry_command("drop", "release-cargo", aircraft=1).body["executed_frame"] == expected_frame
+    assert list_channels(fleet, 1) == channels
+
+
+def test_gateway_starts_on_three_replaced_machines_with_empty_disks(start_fleet: CreateFleet) -> None:
+    fleet, indexes = start_fleet(Topology(onboard_count=1, ground_count=3, replica_count=3)), [0, 1, 2]
+    for index, old in enumerate(fleet.replicas):
+        indexes[index] = 3 + index
+        prepare_hosts(fleet, replace(fleet.topology, ground_indexes=tuple(indexes)))
+        run_change(fleet, "apply", "fleet.toml")
+        old.stop()
+        fleet.wait_until_healthy()
+    back_up_journal(fleet)
+    for machine in fleet.replicas:
+        machine.stop()
+        machine.erase_disk()
+    fleet.read_output("restore", BACKUP, "--data-directory", fleet.replicas[0].address)
+    fleet.start_machines()
+    wait_until(fleet.is_healthy, "the fleet is healthy", 100, 0.1)
+    assert fleet.api.retry_command("cut", "cut-fuel-valve").body["state"] == "executed"
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_removed_host_gets_no_process(start_fleet: CreateFleet, has_backup: bool) -> None:
+    fleet = start_fleet(Topology(onboard_count=8, ground_count=1, has_airframe_host=True))
+    back_up_journal(fleet)
+    removed = fleet.get_machine("controller:0")
+    indexes = tuple(index for index, machine in enumerate(fleet.onboard) if machine is not removed)
+    fleet.add_machines(replace(fleet.topology, onboard_indexes=indexes))
+    apply_topology(fleet, fleet.topology)
+    replace_journal(fleet, has_backup)
+    run_change(fleet, "drain", fleet.get_machine("controller:0").address)
+    assert (0, "controller:0") not in removed.list_processes()
+
+
+def test_tail_number_does_not_return_to_its_earlier_aircraft(
+    physics: RecordingPhysics, start_fleet: CreateFleet
+) -> None:
+    def create_topology(*names: str) -> Topology:
+        settings = {f"tail_numbers.{aircraft}": name for aircraft, name in enumerate(names)}
+        return replace(TWO_AIRCRAFT, has_external_physics=True, fleet_settings=settings)
+
+    fleet = start_fleet(create_topology("N1GF", "N2GF"))
+    back_up_journal(fleet)
+    apply_topology(fleet, create_topology())
+    apply_topology(fleet, create_topology("N2GF", "N1GF"))
+    replace_journal(fleet)
+    release = ("uplink", "N1GF", "release-cargo", "--yes", "--gateway", fleet.api.url)
+    assert (fleet.run_gerrow(*release).returncode, physics.list_actions(0)) == (2, [])
+    run_change(fleet, "apply", "fleet.toml")
+    assert fleet.run_gerrow(*release).returncode == 0
+    assert [physics.list_actions(aircraft) for aircraft in (0, 1)] == [[], ["release-cargo"]]
+
+
+def test_restore_resumes_no_cancelled_change(start_fleet: CreateFleet) -> None:
+    """OPS-2. A stopped host makes the deployment wait."""
+    fleet = start_fleet(Topology(onboard_count=5, ground_count=1, fleet_settings={"automatic_moves": False}))
+    release, stopped = fleet.replicas[0].directory / "releases/gerrow-next", fleet.get_machine("channel:2")
+    release.parent.mkdir(exist_ok=True)
+    release.write_bytes(fleet.binary.read_bytes() + b"next build")
+    release.chmod(0o755)
+    stopped.stop()
+    result = fleet.run_gerrow("deploy", release, "--observation-s=1", "--timeout-s=5", "--gateway", fleet.api.url)
+    require_setup(result.returncode == 3, f"expected a running deployment, got {result}")
+    back_up_journal(fleet)
+    [change] = fleet.api.get_json("/v1/fleet")["changes"]
+    fleet.read_output("changes", "--cancel", change["id"], "--gateway", fleet.api.url)
+    fleet.replicas[0].stop()
+    fleet.read_output("restore", BACKUP, "--data-directory", fleet.replicas[0].address)
+    fleet.start_machines()
+    fleet.wait_until_healthy()
+
+    def get_state() -> str:
+        return fleet.api.get_json("/v1/fleet")["changes"][0]["state"]
+
+    wait_until(lambda: get_state() != "running", "the change has ended", 60)
+    assert (get_state(), fleet.api.get_json("/v1/fleet")["releases"]) == ("cancelled", {})
+
+
+@pytest.mark.open_bug(906)
+def test_restored_gateway_denies_no_command_of_a_retired_aircraft(start_fleet: CreateFleet) -> None:
+    """DUR-9."""
+    fleet = start_fleet(TWO_AIRCRAFT)
+    back_up_journal(fleet)
+    fleet.api.execute_command("drop", "release-cargo", aircraft=1)
+    run_change(fleet, "park", "1")
+    apply_topology(fleet, replace(TWO_AIRCRAFT, fleet_settings={"retired_aircraft": [1]}))
+    replace_journal(fleet)
+    wait_until(lambda: fleet.api.get_json("/v1/fleet")["retired_aircraft"], "the gateway knows of the retirement")
+    assert fleet.api.post_command("drop", "release-cargo", aircraft=1).status in (200, 503)
+
+
+@pytest.mark.open_bug(907)
+def test_up_starts_with_more_aircraft_after_a_change(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(Topology())
+    [machine] = fleet.machines
+    run_change(fleet, "park", "0")
+    machine.stop()
+    fleet.add_machines(replace(fleet.topology, aircraft_count=2))
+    machine.start()
+    wait_until(lambda: not machine.is_running() or fleet.is_healthy(), "the supervisor flies or exits")
+    assert machine.is_running(), machine.read_log()
