@@ -49,9 +49,9 @@ export function createCommandPanel({ operator, store }, aircraft, getDetail) {
 
   /** @param {import("./api.js").Action} action @param {CommandValue} value */
   async function sendSetting(action, value) {
-    const isConfirmed = await confirmSetting(getDetail(), action, value);
-    if (isConfirmed) submitCommand(action.name, value);
-    return isConfirmed;
+    const confirmed = await confirmSetting(getDetail, action, value);
+    if (confirmed) submitCommand(action.name, confirmed.value);
+    return confirmed !== null;
   }
 
   const getValueRange = (/** @type {string} */ action) => getDetail().setpoint_ranges[action];

@@ -3,6 +3,7 @@
 import { findElement } from "./dom.js";
 
 const dialog = findElement("#confirm-dialog", HTMLDialogElement);
+const REFRESH_PERIOD_MS = 100;
 
 /**
  * Returns whether the operator confirmed. With `aircraft`, the operator must type that number first.
@@ -23,6 +24,21 @@ export async function requestConfirmation({ title, paragraphs, confirmLabel, air
   dialog.showModal();
   await new Promise((resolve) => (dialog.onclose = resolve));
   return dialog.returnValue === "confirmed";
+}
+
+/**
+ * As `requestConfirmation`, for a text that follows the aircraft while the dialog is open.
+ * @param {{title: string, confirmLabel: string, aircraft?: number}} content @param {() => Element[]} createParagraphs
+ */
+export async function requestLiveConfirmation(content, createParagraphs) {
+  const text = findElement("#confirm-text", HTMLElement);
+  const timer = setInterval(() => {
+    const paragraphs = createParagraphs();
+    if (paragraphs.map((paragraph) => paragraph.textContent).join("") === text.textContent) return;
+    text.replaceChildren(...paragraphs);
+    if (content.aircraft !== undefined) clearConfirmation();
+  }, REFRESH_PERIOD_MS);
+  return requestConfirmation({ ...content, paragraphs: createParagraphs() }).finally(() => clearInterval(timer));
 }
 
 /** Makes the operator type the aircraft's number again, after the dialog's text has changed. */

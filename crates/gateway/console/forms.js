@@ -1,7 +1,7 @@
 // The form of an action whose value is no single number: a mode, parameters, a table, or a non-repeatable action's arguments.
 
 import { isPermitted } from "./actions.js";
-import { requestConfirmation } from "./dialog.js";
+import { requestLiveConfirmation } from "./dialog.js";
 import { createElement, findElement, formatAircraft } from "./dom.js";
 import { InputError, parseFieldValue } from "./input.js";
 import { formatArgument, formatFieldName, formatUnit } from "./signals.js";
@@ -91,9 +91,8 @@ function createFileControl(action, disabled) {
   };
 }
 
-/** Lists what `value` changes. A hazardous setting needs the aircraft's number typed.
- * @param {import("./api.js").Aircraft} aircraft @param {Action} action @param {CommandValue} value */
-export function confirmSetting({ number, setpoints }, action, value) {
+/** @param {import("./api.js").Aircraft["setpoints"]} setpoints @param {Action} action @param {CommandValue} value */
+function describeChanges(setpoints, action, value) {
   const describeChange = (/** @type {Field} */ field) => {
     const values = [setpoints?.[String(action.setting)], value];
     const [before, after] = values.map((whole) => formatArgument(field, getArgument(action, whole, field)));
@@ -104,12 +103,34 @@ export function confirmSetting({ number, setpoints }, action, value) {
     action.shape === "table"
       ? [`${value.length} rows replace the current ones`]
       : action.arguments.flatMap(describeChange);
-  return requestConfirmation({
+  return (changes.length ? changes : ["Nothing changes"]).map((text) => createElement("p", {}, `${text}.`));
+}
+
+/** Lists what `value` changes, and returns the value to send, or null if the operator went back. A field that it leaves
+ * unchanged follows the aircraft while the dialog is open. A hazardous setting needs the aircraft's number typed.
+ * @param {() => import("./api.js").Aircraft} getAircraft @param {Action} action @param {CommandValue} value */
+export async function confirmSetting(getAircraft, action, value) {
+  let { setpoints } = getAircraft();
+  const [{ number }, initial] = [getAircraft(), setpoints?.[String(action.setting)]];
+
+  function mergeValue() {
+    setpoints = getAircraft().setpoints ?? setpoints;
+    if (!initial || ["single", "table"].includes(action.shape)) return value;
+    const current = setpoints?.[String(action.setting)];
+    const selectField = (/** @type {Field} */ { name }) => (value[name] === initial[name] ? current : value)[name];
+    return Object.fromEntries(action.arguments.map((field) => [field.name, selectField(field)]));
+  }
+
+  const content = {
     title: `Set the ${action.label.toLowerCase()} of aircraft ${formatAircraft(number)}?`,
-    paragraphs: (changes.length ? changes : ["Nothing changes"]).map((text) => createElement("p", {}, `${text}.`)),
     confirmLabel: "Send",
     aircraft: action.is_hazardous ? number : undefined,
+  };
+  const isConfirmed = await requestLiveConfirmation(content, () => {
+    const merged = mergeValue();
+    return describeChanges(setpoints, action, merged);
   });
+  return isConfirmed ? { value: mergeValue() } : null;
 }
 
 /** `sendValue` gets valid values only, and returns false if the operator went back.

@@ -77,7 +77,8 @@ export function createFlightPanel({ operator, store }, number, canvas) {
   const modes =
     modeAction &&
     createModeButtons(operator, modeAction, async (mode) => {
-      if (detail && (await confirmSetting(detail, modeAction, mode))) submitValue(modeAction, mode);
+      const initial = detail;
+      if (initial && (await confirmSetting(() => detail ?? initial, modeAction, mode))) submitValue(modeAction, mode);
     });
   const outcomes = createOutcomeList(store, ({ aircraft }) => aircraft === number);
   const status = createElement("div");

@@ -1,7 +1,7 @@
 // The editor of one aircraft's route. Its columns are the arguments of the action with the role `route`.
 
 import { isPermitted } from "./actions.js";
-import { requestConfirmation } from "./dialog.js";
+import { requestLiveConfirmation } from "./dialog.js";
 import { addButtonListener, createElement, findElement, formatAircraft, updateChildren } from "./dom.js";
 import { createFieldControl } from "./forms.js";
 import { InputError, parseFieldValue } from "./input.js";
@@ -144,18 +144,21 @@ export function createRouteEditor(operator, aircraft, action, context) {
     return Object.fromEntries(fields.map(parseField));
   }
 
+  /** @param {Row[]} rows */
+  function describeReplacement(rows) {
+    const { digest, rows: currentRows } = context.getTable();
+    const warning = digest === draft?.digest ? "" : "Another command has changed the route since you began to edit it.";
+    const text = `The new route (${describeRows(rows)}) replaces the current one (${describeRows(currentRows)}).`;
+    return [createElement("p", { class: "alert warning" }, warning), createElement("p", {}, text)];
+  }
+
   async function sendDraft() {
     try {
       const rows = (draft?.rows ?? []).map(parseRow);
-      const { digest, rows: currentRows } = context.getTable();
-      const warning =
-        digest === draft?.digest ? "" : "Another command has changed the route since you began to edit it.";
-      const text = `The new route (${describeRows(rows)}) replaces the current one (${describeRows(currentRows)}).`;
-      const paragraphs = [createElement("p", { class: "alert warning" }, warning), createElement("p", {}, text)];
       const title = `Send this route to aircraft ${formatAircraft(aircraft)}?`;
-      if (!(await requestConfirmation({ title, paragraphs, confirmLabel: "Send" }))) return;
+      if (!(await requestLiveConfirmation({ title, confirmLabel: "Send" }, () => describeReplacement(rows)))) return;
       context.submitRows(rows);
-      sentDraft = { digest, rows };
+      sentDraft = { digest: context.getTable().digest, rows };
       showDraft(null);
     } catch (error) {
       if (!(error instanceof InputError)) throw error;
