@@ -1,7 +1,7 @@
 //! One stream of all gateways' events.
 //!
-//! A merged event ID has each gateway's own, separated by commas. The element of a gateway that was never reached is
-//! empty, and its stream starts when it is.
+//! A merged event ID has each gateway's own, separated by commas. A gateway that is unreachable at the start of a new stream
+//! gets a position from before that start, so that the client misses nothing of its outage.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,11 +23,14 @@ use crate::http::events::{KEEP_ALIVE_INTERVAL, STREAM_HEADERS};
 
 const ID_HEADER: &str = "last-event-id";
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+/// It replays a gateway's whole journal.
+const START_ID: &str = "0";
 const QUEUE_CAPACITY: usize = 256;
 
 enum Input {
     Event(eventsource_stream::Event),
-    Unreachable(UnreachableGateway),
+    /// With the ID from which its stream will continue.
+    Unreachable(UnreachableGateway, String),
     /// This gateway's own stream, which also checks the client's token, has ended.
     End,
 }
@@ -95,7 +98,11 @@ impl Forwarder {
                 is_reported = false;
                 pass_events(index, response, &mut id, &sender).await;
             } else if !std::mem::replace(&mut is_reported, true) {
-                let _ = sender.send((index, Input::Unreachable(self.describe_failure(index, response).await))).await;
+                if id.is_empty() {
+                    id = START_ID.into();
+                }
+                let gateway = self.describe_failure(index, response).await;
+                let _ = sender.send((index, Input::Unreachable(gateway, id.clone()))).await;
             }
             tokio::time::sleep(RECONNECT_INTERVAL).await;
         }
@@ -126,8 +133,8 @@ impl Merger {
             }
             match self.inputs.recv().await? {
                 (_, Input::End) => return None,
-                (index, Input::Unreachable(gateway)) => {
-                    self.ready_states[index] = Some(Value::Null);
+                (index, Input::Unreachable(gateway, id)) => {
+                    (self.ready_states[index], self.ids[index]) = (Some(Value::Null), id);
                     return Some(Event::default().event("gateway_unreachable").data(json!(gateway).to_string()));
                 }
                 (index, Input::Event(event)) => {
@@ -141,9 +148,8 @@ impl Merger {
                         continue;
                     }
                     let merged = Event::default().event(event.event).data(event.data);
-                    // A client must not resume from an ID that lacks the position of a gateway that is reachable.
-                    let is_complete =
-                        self.ids.iter().zip(&self.ready_states).all(|(id, state)| !id.is_empty() || state.is_some());
+                    // A client must not resume from an ID that lacks a gateway's position.
+                    let is_complete = self.ids.iter().all(|id| !id.is_empty());
                     return Some(if has_new_id && is_complete { merged.id(self.ids.join(",")) } else { merged });
                 }
             }
