@@ -128,6 +128,32 @@ def test_unreachable_gateway_is_named_and_its_stream_resumes(start_fleet: Create
         ]
 
 
+def test_stream_that_starts_in_an_outage_misses_no_command(start_fleet: CreateFleet) -> None:
+    """Bug 985."""
+    fleet = start_fleet(TWO_GATEWAYS)
+    api, other_machine = fleet.api, fleet.replicas[1]
+    with other_machine.get_process("gateway", 2).pause():
+        wait_until(lambda: "unreachable_gateways" in api.get_json("/v1/aircraft"), "gateway 1 is unreachable")
+        with open_stream(api) as stream:
+            last_id = read_until(stream, lambda event: event["event"] == "ready")[-1]["id"]
+    assert other_machine.api.retry_command("drop", "release-cargo", aircraft=3).body["state"] == "executed"
+    with open_stream(api, last_id) as stream:
+        read_until(stream, lambda event: list_executed_ids([event]) == ["drop"])
+
+
+def test_command_is_found_by_its_prefix_while_this_gateway_has_no_leader(start_fleet: CreateFleet) -> None:
+    """Bug 989."""
+    fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=6, gateway_count=2, replica_count=3))
+    api, other_api = fleet.replicas[0].api, fleet.replicas[3].api
+    command_id = other_api.get_json("/v1/gateway")["id_prefix"] + "drop"
+    other_api.execute_command(command_id, "release-cargo", aircraft=1)
+    wait_until(lambda: api.get_json("/v1/gateway")["other_gateways"][0]["id_prefix"], "the gateways are connected")
+    for machine in fleet.replicas[1:3]:
+        machine.kill()
+    wait_until(lambda: api.get_command("absent").status == 503, "gateway 0 has no leader")
+    assert [api.get_command(command_id).status, api.cancel_command(command_id).status] == [200, 409]
+
+
 def test_forwarded_request_that_is_withdrawn_while_held_is_not_stored(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(TWO_GATEWAYS)
     api, other_machine = fleet.api, fleet.replicas[1]
