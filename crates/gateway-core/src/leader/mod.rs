@@ -206,6 +206,7 @@ impl<R: Requester> Leader<R> {
         };
         crate::put_element(&mut self.aircraft, index, state);
         self.indexes.insert(number, index);
+        self.interpreter.invalidate_aircraft(number);
         self.poll_timers.insert((next_poll_ns, index));
         self.gap_indexes.insert(index);
     }

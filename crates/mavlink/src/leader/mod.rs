@@ -88,6 +88,12 @@ impl Interpreter {
         self.update_history(command);
     }
 
+    /// The gateway calls this whenever it loads the aircraft from the journal, which a transfer fills without
+    /// [`Self::observe_commit`].
+    pub fn invalidate_aircraft(&mut self, aircraft: u32) {
+        self.aircraft.remove(&aircraft);
+    }
+
     fn update_history(&mut self, command: CommandSummary) {
         let Some(state) = self.aircraft.get_mut(&command.aircraft) else { return };
         if state.history.find_command(command.spec.action, &command.spec.id).is_none() {
