@@ -194,3 +194,62 @@ def test_unsigned_client_reads_and_changes_nothing_by_default(stopped_fleet):
     link.mav.param_set_send(1, 1, b"MASS", 500, mavutil.mavlink.MAV_PARAM_TYPE_REAL32)
     assert receive_message(link, "PARAM_VALUE").param_value == 400
     assert stopped_fleet.send_request("commands")["commands"] == []
+
+
+def execute_command(fleet, action, value):
+    request = {"id": "later", "action": action, "value": value}
+    assert fleet.send_request("aircraft/0/commands?wait_ms=10000", request)["state"] == "executed"
+
+
+def list_command_ids(fleet):
+    return [command["id"] for command in fleet.send_request("commands")["commands"]]
+
+
+def test_retransmitted_clear_does_not_undo_a_later_route(fleet):
+    """Bug 981."""
+    link = connect_link(fleet)
+
+    def clear_mission():
+        link.mav.mission_clear_all_send(1, 1)
+        return receive_message(link, "MISSION_ACK").type
+
+    assert [clear_mission(), clear_mission()] == [ACCEPTED, ACCEPTED]
+    execute_command(fleet, "set-route", [{"latitude": 47, "longitude": 8, "altitude": 900}])
+    assert clear_mission() == mavutil.mavlink.MAV_MISSION_DENIED
+    assert list_command_ids(fleet)[:-1] == ["later"]
+
+
+def set_parameter(link, name, value):
+    link.mav.param_set_send(1, 1, name, value, mavutil.mavlink.MAV_PARAM_TYPE_REAL32)
+    return receive_message(link, "PARAM_VALUE").param_value
+
+
+def test_retransmitted_parameter_does_not_undo_a_later_value(fleet):
+    """Bug 981."""
+    link = connect_link(fleet)
+    assert [set_parameter(link, b"MASS", 500), set_parameter(link, b"MASS", 500)] == [500, 500]
+    execute_command(fleet, "set-parameters", {"mass": 600, "lost_link_timeout": 30, "elevation": 100})
+    assert [set_parameter(link, b"ELEVATION", 700), set_parameter(link, b"MASS", 500)] == [700, 600]
+    assert len(list_command_ids(fleet)) == 3
+
+
+def test_relative_altitude_is_above_the_acknowledged_home(fleet):
+    """Bug 983."""
+    link, frame = connect_link(fleet), mavutil.mavlink.MAV_FRAME_GLOBAL_RELATIVE_ALT
+    for elevation_m in (1500, 2500, 3500):
+        assert set_parameter(link, b"ELEVATION", elevation_m) == elevation_m
+        link.mav.mission_count_send(1, 1, 1)
+        link.mav.mission_item_int_send(1, 1, 0, frame, WAYPOINT, 0, 1, 0, 0, 0, 0, 470000000, 80000000, 300)
+        assert receive_message(link, "MISSION_ACK").type == ACCEPTED
+        assert list_altitudes(fleet) == [elevation_m + 300]
+
+
+@pytest.mark.parametrize("altitude_m", [1100, 3100])
+def test_item_of_an_upload_that_began_elsewhere_gets_no_earlier_result(fleet, altitude_m):
+    """Bug 982. The parameter's reply follows any reply to the item."""
+    link = connect_link(fleet)
+    upload_items(link, [1000, 1100], 2)
+    assert receive_message(link, "MISSION_ACK").type == ACCEPTED
+    link.mav.mission_item_int_send(1, 1, 1, 0, WAYPOINT, 0, 1, 0, 0, 0, 0, 470000000, 80000000, altitude_m)
+    link.mav.param_request_read_send(1, 1, b"MASS", -1)
+    assert receive_message(link, ["MISSION_ACK", "PARAM_VALUE"]).get_type() == "PARAM_VALUE"

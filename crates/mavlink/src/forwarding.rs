@@ -4,13 +4,13 @@ use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
 use gerrow_api::ApiError;
-use gerrow_law::TableContent;
 use gerrow_law::definition::ActionRole;
 use gerrow_record::{CommandAction, CommandId, CommandState};
 use serde::{Deserialize, Serialize};
 
 use crate::addressing::Sender;
 use crate::ids::{FrameId, Ticket};
+use crate::mission_items::Waypoint;
 use crate::request::Request;
 
 /// An authentic `COMMAND_LONG` or `COMMAND_INT`, with what its port knows of the link.
@@ -75,7 +75,7 @@ impl Hash for SettingFrame {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SettingChange {
-    Route(TableContent),
+    Route(Vec<Waypoint>),
     /// `index` is that of its field.
     Parameter {
         index: usize,
@@ -173,7 +173,8 @@ pub enum LeaderRequest {
     ListTickets {
         aircraft: u32,
     },
-    /// After [`LeaderResponse::Pending`], the port itself interprets the outcome.
+    /// After [`LeaderResponse::Pending`], the port itself interprets the outcome. It repeats the request while the reply
+    /// is not final.
     ChangeSetting(SettingFrame),
 }
 

@@ -5,9 +5,11 @@
 
 #![expect(deprecated, reason = "clients still send the frames whose names end in `_INT`")]
 
-use gerrow_law::definition::{ActionDefinition, ValueShape};
-use gerrow_law::{Field, FieldList, SignalRole, TableContent};
+use gerrow_law::definition::{ActionDefinition, ActionRole, ValueShape};
+use gerrow_law::{Argument, Field, FieldList, SignalRole, TableContent};
+use gerrow_record::CommandAction;
 use mavlink::dialects::common::{MISSION_ITEM_INT_DATA as MissionItem, MavCmd, MavFrame, MavMissionResult};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::request::is_unset;
@@ -16,6 +18,37 @@ const UNITS_PER_DEGREE: f64 = 1e7;
 
 /// The result for the client, and the text for its operator.
 pub type MissionError = (MavMissionResult, String);
+
+/// A row as a client gives it. Only the leader knows the settings that complete it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waypoint {
+    /// The latitude and the longitude, in the units of an item.
+    position: [i32; 2],
+    altitude_m: Option<f32>,
+    is_relative: bool,
+    /// `None` stands for the default.
+    airspeed: Option<f32>,
+}
+
+/// Returns the parameter with `role`.
+pub fn find_parameter_number(
+    find_setting: impl Fn(CommandAction) -> Option<Argument>,
+    role: SignalRole,
+) -> Option<f64> {
+    let action = CommandAction::find_by_role(ActionRole::Parameters)?;
+    let fields = &action.get_definition().fields;
+    let mut numbers = fields.iter().zip(fields.decode_words(&find_setting(action)?));
+    numbers.find(|(field, number)| field.role == Some(role) && !number.is_nan()).map(|(_, number)| number)
+}
+
+/// Returns whether an altitude in `frame` is above home and not above mean sea level, or `None` if it is neither.
+fn check_relative_frame(frame: MavFrame) -> Option<bool> {
+    match frame {
+        MavFrame::MAV_FRAME_GLOBAL | MavFrame::MAV_FRAME_GLOBAL_INT => Some(false),
+        MavFrame::MAV_FRAME_GLOBAL_RELATIVE_ALT | MavFrame::MAV_FRAME_GLOBAL_RELATIVE_ALT_INT => Some(true),
+        _ => None,
+    }
+}
 
 /// `action` sets the route.
 #[derive(Clone, Copy)]
@@ -28,6 +61,15 @@ pub struct RouteLayout<'a> {
 }
 
 impl RouteLayout<'_> {
+    pub fn new(action: CommandAction, find_setting: impl Fn(CommandAction) -> Option<Argument>) -> Self {
+        let airspeed = CommandAction::find_by_role(ActionRole::Airspeed).and_then(&find_setting);
+        Self {
+            action: action.get_definition(),
+            default_airspeed: airspeed.and_then(|value| value.get_scalar()),
+            home_altitude_m: find_parameter_number(find_setting, SignalRole::Altitude),
+        }
+    }
+
     /// Each waypoint can have its own airspeed.
     pub fn get_max_item_count(&self) -> usize {
         if let ValueShape::Table { max_row_count } = self.action.shape { 2 * max_row_count } else { 0 }
@@ -39,13 +81,7 @@ impl RouteLayout<'_> {
 
     /// Returns the altitude that is 0 in `frame`, if that is known.
     fn find_origin_m(&self, frame: MavFrame) -> Option<f64> {
-        match frame {
-            MavFrame::MAV_FRAME_GLOBAL | MavFrame::MAV_FRAME_GLOBAL_INT => Some(0.0),
-            MavFrame::MAV_FRAME_GLOBAL_RELATIVE_ALT | MavFrame::MAV_FRAME_GLOBAL_RELATIVE_ALT_INT => {
-                self.home_altitude_m
-            }
-            _ => None,
-        }
+        if check_relative_frame(frame)? { self.home_altitude_m } else { Some(0.0) }
     }
 
     fn get_initial_airspeed(&self) -> Option<f32> {
@@ -53,10 +89,10 @@ impl RouteLayout<'_> {
             .filter(|_| self.find_field(SignalRole::Airspeed).is_some_and(|field| field.group.is_none()))
     }
 
-    /// Fails unless the aircraft would do all that `items` ask for.
-    pub fn parse_items(&self, items: &[MissionItem]) -> Result<TableContent, MissionError> {
+    /// Fails unless the aircraft would do all that `items` ask for. It reads no setting.
+    pub fn parse_items(&self, items: &[MissionItem]) -> Result<Vec<Waypoint>, MissionError> {
         use MavMissionResult::*;
-        let (mut rows, mut airspeed) = (Vec::new(), self.get_initial_airspeed());
+        let (mut waypoints, mut airspeed) = (Vec::new(), None);
         for (index, item) in items.iter().enumerate() {
             let require_condition = |condition: bool, result, problem: &str| match condition {
                 true => Ok(()),
@@ -66,9 +102,10 @@ impl RouteLayout<'_> {
                 let has_field = self.find_field(SignalRole::Airspeed).is_some();
                 require_condition(has_field, MAV_MISSION_UNSUPPORTED, "a waypoint has no airspeed")?;
                 require_condition(item.param1 == 0.0, MAV_MISSION_INVALID_PARAM1, "speed type must be 0 (airspeed)")?;
+                require_condition(!item.param2.is_nan(), MAV_MISSION_INVALID_PARAM2, "the speed must be a number")?;
                 airspeed = match item.param2 {
                     -1.0 => airspeed,
-                    -2.0 => self.get_initial_airspeed(),
+                    -2.0 => None,
                     value => Some(value),
                 };
                 continue;
@@ -78,27 +115,42 @@ impl RouteLayout<'_> {
             let has_position =
                 self.find_field(SignalRole::Latitude).and(self.find_field(SignalRole::Longitude)).is_some();
             require_condition(has_position, MAV_MISSION_UNSUPPORTED, "a waypoint has no latitude and longitude")?;
-            let origin_m = self.find_origin_m(item.frame);
-            let problem =
-                "expected an altitude above mean sea level, or a relative one if a parameter has the role Altitude";
-            require_condition(origin_m.is_some(), MAV_MISSION_UNSUPPORTED_FRAME, problem)?;
+            let is_relative = check_relative_frame(item.frame);
+            let problem = "expected an altitude above mean sea level, or above home";
+            require_condition(is_relative.is_some(), MAV_MISSION_UNSUPPORTED_FRAME, problem)?;
             require_condition(is_unset(item.param1), MAV_MISSION_INVALID_PARAM1, "the hold time must be 0")?;
             require_condition(is_unset(item.param3), MAV_MISSION_INVALID_PARAM3, "the pass radius must be 0")?;
+            waypoints.push(Waypoint {
+                position: [item.x, item.y],
+                altitude_m: Some(item.z).filter(|altitude_m| !altitude_m.is_nan()),
+                is_relative: is_relative == Some(true),
+                airspeed,
+            });
+        }
+        Ok(waypoints)
+    }
+
+    /// The error is for the client's operator.
+    pub fn create_table(&self, waypoints: &[Waypoint]) -> Result<TableContent, String> {
+        let mut rows = Vec::new();
+        for (index, waypoint) in waypoints.iter().enumerate() {
+            let origin_m = if waypoint.is_relative { self.home_altitude_m } else { Some(0.0) };
+            let origin_m = origin_m
+                .ok_or_else(|| format!("row {index}: a relative altitude needs a parameter with the role Altitude"))?;
             let find_number = |field: &Field| match field.role? {
-                SignalRole::Latitude => Some(f64::from(item.x) / UNITS_PER_DEGREE),
-                SignalRole::Longitude => Some(f64::from(item.y) / UNITS_PER_DEGREE),
-                SignalRole::Altitude => Some(origin_m? + f64::from(item.z)),
-                SignalRole::Airspeed => airspeed.map(f64::from),
+                SignalRole::Latitude => Some(f64::from(waypoint.position[0]) / UNITS_PER_DEGREE),
+                SignalRole::Longitude => Some(f64::from(waypoint.position[1]) / UNITS_PER_DEGREE),
+                SignalRole::Altitude => Some(origin_m + f64::from(waypoint.altitude_m?)),
+                SignalRole::Airspeed => waypoint.airspeed.or(self.get_initial_airspeed()).map(f64::from),
                 _ => None,
             };
             rows.push(Value::from_iter(self.action.fields.iter().map(|field| (&field.name, find_number(field)))));
         }
-        let (_, table) =
-            self.action.parse_request(&rows.into()).map_err(|error| (MAV_MISSION_INVALID, error.to_string()))?;
+        let (_, table) = self.action.parse_request(&rows.into()).map_err(|error| error.to_string())?;
         Ok(table.unwrap_or_else(|| TableContent::new(Vec::new())))
     }
 
-    /// The inverse of [`Self::parse_items`]. The items have no target.
+    /// The inverse of [`Self::parse_items`] and [`Self::create_table`]. The items have no target.
     pub fn format_items(&self, table: &TableContent, frame: MavFrame) -> Vec<MissionItem> {
         let (frame, origin_m) =
             self.find_origin_m(frame).map_or((MavFrame::MAV_FRAME_GLOBAL, 0.0), |origin_m| (frame, origin_m));
@@ -173,6 +225,10 @@ mod tests {
         }
     }
 
+    fn convert_items(layout: &RouteLayout, items: &[MissionItem]) -> Result<TableContent, String> {
+        layout.create_table(&layout.parse_items(items).map_err(|(_, text)| text)?)
+    }
+
     fn create_speed(param2: f32) -> MissionItem {
         MissionItem { command: MavCmd::MAV_CMD_DO_CHANGE_SPEED, param2, ..<_>::default() }
     }
@@ -186,7 +242,7 @@ mod tests {
         };
         let items =
             [create_waypoint(473_977_419), create_speed(45.0), create_waypoint(-1), create_waypoint(899_999_999)];
-        let table = layout.parse_items(&items).unwrap();
+        let table = convert_items(&layout, &items).unwrap();
         let rows = layout.action.format_table(&table);
         assert_eq!(Vec::from_iter(rows.iter().map(|row| row["airspeed"].as_f64().unwrap())), [60.0, 45.0, 45.0]);
         assert_eq!([&rows[0]["latitude"], &rows[0]["altitude"]], [47.397_741_9, 1200.5]);
@@ -208,20 +264,20 @@ mod tests {
                 MissionItem { frame: MavFrame::MAV_FRAME_GLOBAL_TERRAIN_ALT, ..waypoint.clone() },
                 "item 1: expected an altitude",
             ),
-            (create_waypoint(0), "item 1: expected an altitude"),
+            (create_waypoint(0), "row 0: a relative altitude needs a parameter"),
             (MissionItem { param1: 5.0, ..waypoint.clone() }, "item 1: the hold time"),
             (MissionItem { param1: 1.0, ..speed.clone() }, "item 1: speed type"),
             (MissionItem { z: 5001.0, ..waypoint.clone() }, "row 0: altitude 5001 of set-route is outside"),
             (MissionItem { z: f32::NAN, ..waypoint.clone() }, "needs a value for altitude"),
             (MissionItem { x: i32::MAX, ..waypoint.clone() }, "row 0: latitude"),
         ] {
-            let (_, text) = layout.parse_items(&[speed.clone(), item]).unwrap_err();
+            let text = convert_items(&layout, &[speed.clone(), item]).unwrap_err();
             assert!(text.contains(expected), "{text}");
         }
         assert!(
-            layout.parse_items(std::slice::from_ref(&waypoint)).unwrap_err().1.contains("needs a value for airspeed")
+            convert_items(&layout, std::slice::from_ref(&waypoint)).unwrap_err().contains("needs a value for airspeed")
         );
         let items = [vec![speed], vec![waypoint; 4]].concat();
-        assert!(layout.parse_items(&items).unwrap_err().1.contains("4 rows; expected at most 3"));
+        assert!(convert_items(&layout, &items).unwrap_err().contains("4 rows; expected at most 3"));
     }
 }

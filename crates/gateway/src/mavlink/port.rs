@@ -10,7 +10,7 @@ use gerrow_gateway_core::operation::{Operation, Reply};
 use gerrow_mavlink::{CommandFrame, Job, JobResult, LeaderRequest, LeaderResponse, Outcome, Port, SettingFrame};
 use gerrow_record::CommandId;
 use gerrow_uplink::DEFAULT_TTL_MS;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use super::socket::Socket;
 use crate::Gateway;
@@ -21,6 +21,7 @@ const TELEMETRY_PERIODS_PER_HEARTBEAT: u64 = 5;
 const OUTCOME_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TTL_MS as u64 + 5_000);
 /// How long a command for a shared system ID waits for its copies, so that all are denied and no aircraft wins a race.
 const COPY_DELAY: Duration = Duration::from_millis(100);
+const CHANGE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct PortTask {
     pub gateway: Gateway,
@@ -77,17 +78,28 @@ impl PortTask {
     }
 
     async fn change_setting(&self, frame: SettingFrame) -> Option<Result<Outcome, gerrow_mavlink::Reply>> {
-        let response = match self.gateway.get_group().find_clock_error() {
-            Some(error) => Err(error),
-            None => self.call_leader(LeaderRequest::ChangeSetting(frame)).await,
-        };
-        match response {
-            Ok(LeaderResponse::Pending(id)) => {
-                Some(self.wait_for_outcome(&id).await.map_err(gerrow_mavlink::Reply::report_unknown))
-            }
-            Ok(LeaderResponse::Finished { reply, .. }) => reply.map(Err),
-            Ok(LeaderResponse::StaleTimestamp(_)) => None,
-            Err(error) => Some(Err(error.into())),
+        let deadline = Instant::now() + Duration::from_millis(DEFAULT_TTL_MS.into());
+        loop {
+            let response = match self.gateway.get_group().find_clock_error() {
+                Some(error) => Err(error),
+                None => self.call_leader(LeaderRequest::ChangeSetting(frame.clone())).await,
+            };
+            return match response {
+                Ok(LeaderResponse::Pending(id)) => {
+                    Some(self.wait_for_outcome(&id).await.map_err(gerrow_mavlink::Reply::report_unknown))
+                }
+                Ok(LeaderResponse::Finished { reply: Some(reply), .. }) if !reply.is_final() => {
+                    if Instant::now() >= deadline {
+                        // Another replica may still submit its copy of the frame.
+                        return Some(Err(gerrow_mavlink::Reply::report_unknown(reply.text)));
+                    }
+                    tokio::time::sleep(CHANGE_RETRY_INTERVAL).await;
+                    continue;
+                }
+                Ok(LeaderResponse::Finished { reply, .. }) => reply.map(Err),
+                Ok(LeaderResponse::StaleTimestamp(_)) => None,
+                Err(error) => Some(Err(error.into())),
+            };
         }
     }
 

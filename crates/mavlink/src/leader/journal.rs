@@ -72,6 +72,17 @@ impl CommandSummary {
         self.state == CommandState::Executed || !self.state.is_final()
     }
 
+    pub(crate) fn is_open(&self) -> bool {
+        !self.state.is_final() && self.state != CommandState::Unknown
+    }
+
+    /// A frame can wait in its replica for its whole time to live, while a later transmission is accepted.
+    pub(crate) fn is_recent(&self, arrival_unix_ms: u64, window_ms: u64) -> bool {
+        let times_ms = self.acceptance_unix_ms.saturating_sub(window_ms + u64::from(DEFAULT_TTL_MS))
+            ..=self.end_unix_ms + window_ms;
+        self.is_open() || times_ms.contains(&arrival_unix_ms)
+    }
+
     pub(crate) fn may_follow(&self, other: &Self) -> bool {
         match self.position.zip(other.position) {
             Some((position, other_position)) => position > other_position,

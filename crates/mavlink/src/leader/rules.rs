@@ -10,8 +10,7 @@
 
 use gerrow_api::ApiError;
 use gerrow_protocol::journal_id::JournalId;
-use gerrow_record::{Argument, CommandAction, CommandId, CommandSpec, CommandState};
-use gerrow_uplink::DEFAULT_TTL_MS;
+use gerrow_record::{Argument, CommandAction, CommandId, CommandSpec};
 
 use super::history::History;
 use super::journal::{CommandJournal, CommandSummary, HistoryState};
@@ -160,11 +159,7 @@ impl Rules<'_> {
         Verdict::Submit(CommandSpec { id: format_setpoint_id(self.journal_id, frame.id), action, value: value.into() })
     }
 
-    /// A frame can wait in its replica for its whole time to live, while a later transmission is accepted.
     fn is_recent(&self, command: &CommandSummary, window_ms: u64) -> bool {
-        let is_open = !command.state.is_final() && command.state != CommandState::Unknown;
-        let times_ms = command.acceptance_unix_ms.saturating_sub(window_ms + u64::from(DEFAULT_TTL_MS))
-            ..=command.end_unix_ms + window_ms;
-        is_open || times_ms.contains(&self.frame.arrival_unix_ms)
+        command.is_recent(self.frame.arrival_unix_ms, window_ms)
     }
 }

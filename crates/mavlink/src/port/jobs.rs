@@ -75,8 +75,8 @@ impl Port {
         let reply = outcome.map(|outcome| outcome.map_or_else(|reply| reply, |outcome| describe_outcome(&outcome)));
         match (purpose, settings) {
             (Purpose::UploadItems(peer), _) => {
-                if let Some(SettingFrame { change: SettingChange::Route(table), .. }) = &change {
-                    self.finish_upload(peer, table, reply);
+                if let Some(SettingFrame { change: SettingChange::Route(waypoints), .. }) = &change {
+                    self.finish_upload(peer, waypoints, reply);
                 }
             }
             (Purpose::RefreshRoute, Some(settings)) => self.refresh_route(&settings),

@@ -2,12 +2,14 @@
 //!
 //! An upload exists only in its port's memory until its last item, and is then one command. So whatever is killed, the aircraft has
 //! the old route or the new one.
+//!
+//! A port acknowledges an upload once. A repeated item could belong to a later upload that has begun at another replica.
 
 use std::time::Duration;
 
 use gerrow_api::AircraftDetail;
 use gerrow_law::definition::ActionRole;
-use gerrow_law::{Argument, Digest, SettingValues, SettingWords, SignalRole, TableContent};
+use gerrow_law::{Argument, SettingValues, SettingWords, TableContent};
 use gerrow_record::CommandAction;
 use mavlink::dialects::common::{
     MISSION_ACK_DATA, MISSION_COUNT_DATA, MISSION_CURRENT_DATA, MISSION_ITEM_INT_DATA as MissionItem,
@@ -15,10 +17,9 @@ use mavlink::dialects::common::{
 };
 
 use super::jobs::{Peer, Purpose, Reception};
-use super::parameters::find_home_number;
 use super::{MAX_CLIENT_COUNT, Port};
 use crate::forwarding::{CommandResult, FrameOrder, Reply, SettingChange};
-use crate::mission_items::{MissionError, RouteLayout};
+use crate::mission_items::{MissionError, RouteLayout, Waypoint};
 
 const ROUTE_TYPE: MavMissionType = MavMissionType::MAV_MISSION_TYPE_MISSION;
 /// From the protocol's specification.
@@ -28,10 +29,7 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 enum Transfer {
     Receiving(Upload),
-    /// The route's digest.
-    Submitted(Digest),
-    /// A client that has missed the acknowledgement repeats its last item.
-    Acknowledged(MavMissionResult),
+    Submitted(Vec<MissionItem>, Vec<Waypoint>),
     /// The route as it was at the client's `MISSION_REQUEST_LIST`.
     Sending(Vec<MissionItem>),
 }
@@ -50,13 +48,11 @@ pub struct Missions {
     frame: MavFrame,
     /// The route's digest and its items, for `MISSION_CURRENT`.
     route: Option<(Argument, Vec<MissionItem>)>,
-    /// The latest settings that the aircraft has reported.
-    settings: Option<SettingWords>,
 }
 
 impl Default for Missions {
     fn default() -> Self {
-        Self { transfers: Vec::new(), frame: MavFrame::MAV_FRAME_GLOBAL, route: None, settings: None }
+        Self { transfers: Vec::new(), frame: MavFrame::MAV_FRAME_GLOBAL, route: None }
     }
 }
 
@@ -85,13 +81,8 @@ fn find_value(settings: &SettingWords, role: ActionRole) -> Option<Argument> {
 }
 
 fn find_layout(settings: Option<&SettingWords>) -> Option<RouteLayout<'static>> {
-    let default_airspeed = settings.and_then(|settings| find_value(settings, ActionRole::Airspeed)?.get_scalar());
-    let home_altitude_m = settings.and_then(|settings| find_home_number(settings, SignalRole::Altitude));
-    Some(RouteLayout {
-        home_altitude_m,
-        action: CommandAction::find_by_role(ActionRole::Route)?.get_definition(),
-        default_airspeed,
-    })
+    let find_setting = |action: CommandAction| Some(settings?.get_value(action.get_setpoint_index()?));
+    Some(RouteLayout::new(CommandAction::find_by_role(ActionRole::Route)?, find_setting))
 }
 
 /// A retransmission has the same content, and NaN is equal to itself here.
@@ -173,12 +164,10 @@ impl Port {
                 let text = format!("item {index} has changed during the upload");
                 self.refuse_upload(peer, (MavMissionResult::MAV_MISSION_ERROR, text));
             }
-            Some(transfer) => {
-                if let Transfer::Acknowledged(result) = transfer {
-                    self.send_mission_result(peer, ROUTE_TYPE, result);
-                }
-                self.missions.set_transfer(peer, transfer);
-            }
+            // The client has begun another upload, and would take this one's result for that of the other.
+            Some(Transfer::Submitted(items, _))
+                if !items.get(index).is_some_and(|known| is_same_item(known, &item)) => {}
+            Some(transfer) => self.missions.set_transfer(peer, transfer),
             None => {}
         }
     }
@@ -189,13 +178,13 @@ impl Port {
             self.request_item(peer, upload.items.len());
             return self.missions.set_transfer(peer, Transfer::Receiving(upload));
         }
-        let Some(layout) = find_layout(self.missions.settings.as_ref()) else { return };
+        let Some(layout) = find_layout(None) else { return };
         match layout.parse_items(&upload.items) {
-            Ok(table) => {
+            Ok(waypoints) => {
                 let waypoint = upload.items.iter().find(|item| item.command == MavCmd::MAV_CMD_NAV_WAYPOINT);
                 self.missions.frame = waypoint.map_or(self.missions.frame, |item| item.frame);
-                self.missions.set_transfer(peer, Transfer::Submitted(table.get_digest()));
-                let frame = self.create_setting_frame(peer, reception, SettingChange::Route(table));
+                self.missions.set_transfer(peer, Transfer::Submitted(upload.items, waypoints.clone()));
+                let frame = self.create_setting_frame(peer, reception, SettingChange::Route(waypoints));
                 self.add_job(Purpose::UploadItems(peer), Some(frame));
             }
             Err(error) => self.refuse_upload(peer, error),
@@ -205,13 +194,13 @@ impl Port {
     fn refuse_upload(&mut self, peer: Peer, (result, text): MissionError) {
         self.send_text(peer.address, &Reply::new(CommandResult::Denied, text));
         self.send_mission_result(peer, ROUTE_TYPE, result);
-        self.missions.set_transfer(peer, Transfer::Acknowledged(result));
+        self.missions.take_transfer(peer);
     }
 
     /// An unknown outcome gets no acknowledgement, and neither does an upload that its client has given up for another transfer.
-    pub(super) fn finish_upload(&mut self, peer: Peer, table: &TableContent, reply: Option<Reply>) {
+    pub(super) fn finish_upload(&mut self, peer: Peer, waypoints: &[Waypoint], reply: Option<Reply>) {
         let is_awaited = |(other, transfer): &(Peer, Transfer)| {
-            *other == peer && matches!(transfer, Transfer::Submitted(digest) if *digest == table.get_digest())
+            *other == peer && matches!(transfer, Transfer::Submitted(_, submitted) if submitted == waypoints)
         };
         let Some(reply) = reply else { return };
         self.send_text(peer.address, &reply);
@@ -222,7 +211,7 @@ impl Port {
             Some(_) => MavMissionResult::MAV_MISSION_DENIED,
         };
         self.send_mission_result(peer, ROUTE_TYPE, result);
-        self.missions.set_transfer(peer, Transfer::Acknowledged(result));
+        self.missions.take_transfer(peer);
     }
 
     /// Repeats the requests for items that are overdue, and ends the uploads that have stalled.
@@ -269,10 +258,6 @@ impl Port {
             // Another replica may serve this download.
             None => {}
         }
-    }
-
-    pub(super) fn observe_settings(&mut self, status: Option<&AircraftDetail>) {
-        self.missions.settings = status.and_then(|status| status.summary.setpoints).or(self.missions.settings);
     }
 
     pub(super) fn refresh_route(&mut self, settings: &SettingValues) {

@@ -230,7 +230,6 @@ impl Port {
     /// Sends the position and the attitude, if the aircraft has reported new ones.
     pub fn broadcast_state(&mut self, now: Duration, status: &AircraftDetail) {
         self.codec.set_time(now);
-        self.observe_settings(Some(status));
         if std::mem::replace(&mut self.reported_frame, status.sample_frame) != status.sample_frame {
             self.broadcast_messages(&create_state_messages(status).collect::<Vec<_>>());
         }
@@ -381,7 +380,6 @@ impl Port {
     }
 
     fn send_heartbeat(&mut self, address: ClientAddress, status: Option<AircraftDetail>) {
-        self.observe_settings(status.as_ref());
         let heartbeat = status.and_then(|status| self.create_heartbeat(&status));
         self.send_messages(address, heartbeat.as_slice());
     }

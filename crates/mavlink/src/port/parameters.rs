@@ -8,6 +8,7 @@ use mavlink::dialects::common::{HOME_POSITION_DATA, MavMessage, MavParamType, PA
 use super::Port;
 use super::jobs::{Peer, Purpose, Reception};
 use crate::forwarding::{CommandResult, FrameOrder, Reply, SettingChange};
+use crate::mission_items::find_parameter_number;
 
 const NAME_BYTES: usize = 16;
 
@@ -17,11 +18,9 @@ fn get_fields() -> &'static [Field] {
     CommandAction::find_by_role(ActionRole::Parameters).map_or(&[], |action| &action.get_definition().fields)
 }
 
-/// Returns the parameter with `role`. Those with the roles of a position are the aircraft's home.
+/// The parameters with the roles of a position are the aircraft's home.
 pub fn find_home_number(settings: &SettingWords, role: SignalRole) -> Option<f64> {
-    let value = settings.get_value(CommandAction::find_by_role(ActionRole::Parameters)?.get_setpoint_index()?);
-    let mut numbers = get_fields().iter().zip(get_fields().decode_words(&value));
-    numbers.find(|(field, number)| field.role == Some(role) && !number.is_nan()).map(|(_, number)| number)
+    find_parameter_number(|action| Some(settings.get_value(action.get_setpoint_index()?)), role)
 }
 
 /// Returns `None` unless the parameters have a whole position.

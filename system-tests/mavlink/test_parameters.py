@@ -1,0 +1,30 @@
+"""Signed changes of parameters at several replicas, on the aircraft of tests/support/courier.rs."""
+
+import os
+from pathlib import Path
+
+import pytest
+from pymavlink.dialects.v20 import common as mavlink
+
+from launcher import CreateFleet, Topology, wait_until
+
+from .client import Client
+
+
+@pytest.fixture
+def binary() -> Path:
+    """`cargo build --example courier` builds it."""
+    return Path(os.environ["GERROW_BINARY"]).parent / "examples/courier"
+
+
+def test_burst_to_all_replicas_sets_every_parameter(start_fleet: CreateFleet) -> None:
+    """Bug 986. The last change returns to an earlier value, which only its signature tells from a retransmission."""
+    topology = Topology(onboard_count=1, ground_count=3, replica_count=3, has_mavlink=True, has_mavlink_signing=True)
+    fleet, client = start_fleet(topology), Client(is_signed=True)
+    for name, value in [(b"MASS", 500), (b"ELEVATION", 700), (b"MASS", 650), (b"LOST_LINK_TIM~01", 60), (b"MASS", 500)]:
+        message = client.protocol.param_set_encode(1, 1, name, value, mavlink.MAV_PARAM_TYPE_REAL32)
+        datagram = client.encode_message(message)
+        for machine in fleet.replicas:
+            client.send_datagram(machine, datagram)
+    wait_until(lambda: len(fleet.api.list_commands(state="executed")) == 5, "five commands have executed")
+    assert fleet.api.list_commands()[0]["value"] == {"mass": 500, "elevation": 700, "lost_link_timeout": 60}
