@@ -1,10 +1,13 @@
-"""The gateway's stored data across read errors and orderly stops."""
+"""The gateway's stored data across read errors, full disks and orderly stops."""
 
+import contextlib
 import re
 import shutil
 import signal
 import subprocess
 import time
+
+import pytest
 
 from launcher import CreateFleet, Topology, require_setup, wait_until
 from launcher.processes import run_program
@@ -54,3 +57,32 @@ def test_orderly_stop_stores_the_events_of_a_recent_safe_state(start_fleet: Crea
     fleet.wait_until_healthy()
     kinds = {event["kind"] for event in fleet.api.list_events(since_ms=start_ms - 1000, until_ms=end_ms + 100)}
     assert {"safe_state_entered", "safe_state_left"} <= kinds
+
+
+@pytest.mark.open_bug(1040)
+@pytest.mark.parametrize("resource", ["blocks", "inodes"])
+def test_restored_journal_is_served_on_a_full_disk(create_fleet: CreateFleet, resource: str) -> None:
+    """Bug 1040."""
+    fleet = create_fleet(Topology(onboard_count=1, ground_count=1))
+    [gateway] = fleet.replicas
+    run_program("mount", "-t", "tmpfs", "-o", "size=40m,nr_inodes=200", "tmpfs", gateway.directory)
+    fleet.start_machines()
+    fleet.wait_until_healthy()
+    fleet.api.execute_command("drop", "release-cargo")
+    fleet.read_output("backup", "backup", "--data-directory", gateway.address)
+    gateway.stop()
+    fleet.read_output("restore", "backup", "--data-directory", gateway.address)
+    with contextlib.suppress(OSError):
+        for index in range(200):
+            (gateway.directory / f"filler-{index}").write_bytes(bytes(1 << 20 if resource == "blocks" else 0))
+        require_setup(False, f"the disk still has free {resource}")
+    gateway.start()
+
+    def has_exited() -> bool:
+        return "ended (exit status" in gateway.read_log()
+
+    wait_until(lambda: has_exited() or fleet.api.get_command("drop").status == 200, "the gateway serves or exits")
+    assert not has_exited()
+    for path in gateway.directory.glob("filler-*"):
+        path.unlink()
+    assert fleet.api.retry_command("turn", "set-heading", value=90).body["state"] == "executed"
