@@ -33,6 +33,8 @@ use crate::{AddressBook, MAX_ADDED_HOST_COUNT, ProcessId};
 const RING_BYTES: usize = 16 << 10;
 /// For each aircraft that the device process serves: 4 s of one lane's and the surface's events, and 2 s with three lanes.
 const DEVICE_RING_BYTES: usize = 24 << 10;
+/// A controller records each discrete command twice. This is about 1 s of 670 commands a second with the longest IDs.
+const COMMAND_RING_BYTES: usize = 112 << 10;
 const GATEWAY_RING_BYTES: usize = 2 << 20;
 /// A gateway has one fault mailbox for each aircraft.
 const GATEWAY_MAILBOX_BYTES: usize = 2048;
@@ -92,6 +94,10 @@ fn compute_ring_bytes(law: &LawDescription) -> usize {
     let word_count =
         3 * law.sensor_fields.count_words() + other_fields.map(|fields| fields.count_words()).iter().sum::<usize>();
     RING_BYTES.max(75 * (100 + 4 * word_count))
+}
+
+fn compute_controller_ring_bytes(law: &LawDescription) -> usize {
+    compute_ring_bytes(law) + COMMAND_RING_BYTES
 }
 
 impl Plan {
@@ -277,6 +283,7 @@ impl Plan {
         let (ring_bytes, extra_bytes) = match id.process.get_role() {
             // A checkpoint holds the law's state.
             Role::Channel(_) => (compute_ring_bytes(&self.config.law) + MAX_STATE_BYTES, LawRun::MAX_BYTES),
+            Role::Controller(_) => (compute_controller_ring_bytes(&self.config.law), 0),
             Role::Gateway => (GATEWAY_RING_BYTES, self.get_served_aircraft(id).len() * GATEWAY_MAILBOX_BYTES),
             Role::OffBus if id.process == Process::AIRFRAME => {
                 // A ring can't grow, and a host that starts idle may get a full share.
@@ -475,5 +482,29 @@ impl Plan {
             }),
             gateway: self.gateways.get(&aircraft).filter(|_| is_gateway).cloned(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_record::{Event, Frame};
+    use gerrow_runtime::recorder::Recorder;
+
+    use super::*;
+
+    #[test]
+    fn controller_ring_holds_four_drains_at_670_commands_a_second() {
+        let size_bytes = Ring::compute_size_bytes(compute_controller_ring_bytes(
+            gerrow_law::create_reference_law().get_description(),
+        ));
+        let allocation = Arena::new().unwrap().allocate_region(size_bytes).unwrap();
+        let ring = Ring::new(allocation.get_memory(&allocation.region));
+        let mut recorder = Recorder::new(ring.clone(), Process::CONTROLLERS[0]);
+        let (frame, id) = (Frame(90_000_000_000), Some("x".repeat(64).parse().unwrap()));
+        for _ in 0..670 * 4 / 5 {
+            recorder.record_event(0, 1 << 50, &Event::Sent { frame, id: id.clone() });
+            recorder.record_event(0, 1 << 50, &Event::Confirmed { frame, id: id.clone() });
+        }
+        assert!(!ring.is_overflowing());
     }
 }
