@@ -2,7 +2,6 @@
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
 use gerrow_api::ApiError;
@@ -10,7 +9,8 @@ use gerrow_gateway_core::operation::{Operation, Reply};
 use gerrow_gateway_core::status_table::TimedStatus;
 use rustix::event::{EventfdFlags, eventfd};
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
+use tokio::time::Instant;
 
 use crate::Applied;
 
@@ -56,19 +56,30 @@ pub struct Request {
 
 /// Says that a client has closed its sending side. It may have gone, or may still wait for the reply.
 #[derive(Clone, Default)]
-pub struct Withdrawal(Arc<AtomicBool>);
+pub struct Withdrawal(Arc<SetOnce<Instant>>);
 
 impl Withdrawal {
     pub fn set_flag(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        let _ = self.0.set(Instant::now());
     }
 
     pub fn is_set(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.0.initialized()
     }
 
-    pub(crate) fn is_shared(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+    pub fn is_set_before(&self, time: Instant) -> bool {
+        self.0.get().is_some_and(|&set_time| set_time < time)
+    }
+
+    pub async fn wait_for_flag(&self) {
+        self.0.wait().await;
+    }
+
+    /// The reply to a submission that was held before the leader got it.
+    pub fn describe_refusal() -> ApiError {
+        ApiError::Unavailable(
+            "nothing was stored: the client closed its side of the connection while the request was held".into(),
+        )
     }
 }
 

@@ -4,6 +4,7 @@
 //! their own journal once the leader has confirmed how far that must have got. See `journal/decisions/gateway-replication.md`.
 
 mod bootstrap;
+mod calls;
 mod connection;
 mod disk;
 mod log;
@@ -92,6 +93,22 @@ pub struct GroupView {
 }
 
 impl GroupView {
+    fn new(replica_count: usize, own_index: usize) -> Self {
+        let mut health = vec![ReplicaHealth::Unreachable; replica_count];
+        health[own_index] = ReplicaHealth::CatchingUp;
+        Self {
+            leader: None,
+            change_time: Instant::now(),
+            epoch: None,
+            are_voters_witnessed: false,
+            health,
+            boots: Vec::new(),
+            awaited_peers: Vec::new(),
+            has_common_clock: replica_count == 1,
+            timeout_extension: Duration::ZERO,
+        }
+    }
+
     #[cfg(any(test, feature = "test-support"))]
     pub fn create_before_clock_readings(&self) -> Self {
         Self { leader: None, has_common_clock: false, ..self.clone() }
@@ -170,19 +187,7 @@ pub fn start_replica(
     };
     let storage = thread::Builder::new().name("journal".into()).spawn(move || storage.run_jobs(job_queue))?;
 
-    let mut health = vec![ReplicaHealth::Unreachable; replica_count];
-    health[membership.own_index] = ReplicaHealth::CatchingUp;
-    let view = watch::Sender::new(GroupView {
-        leader: None,
-        change_time: Instant::now(),
-        epoch: None,
-        are_voters_witnessed: false,
-        health,
-        boots: Vec::new(),
-        awaited_peers: Vec::new(),
-        has_common_clock: replica_count == 1,
-        timeout_extension: Duration::ZERO,
-    });
+    let view = watch::Sender::new(GroupView::new(replica_count, membership.own_index));
     let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
     let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
     let config = ReplicaConfig {
@@ -319,7 +324,7 @@ impl Group {
         self.call_leader_for_client(operation, &Withdrawal::default()).await
     }
 
-    /// Like [`Self::call_leader`]. The leader holds the request only until `withdrawal` is set.
+    /// Like [`Self::call_leader`]. Neither this replica nor the leader holds the request once `withdrawal` is set.
     pub async fn call_leader_for_client(
         &self,
         operation: Operation,
@@ -328,6 +333,10 @@ impl Group {
         let mut leader = self.wait_for_leader().await?;
         if leader.term == READ_ONLY_TERM && !matches!(operation, Operation::GetRecovery { .. }) {
             return Err(self.describe_outage());
+        }
+        // The requests that have waited for this leader go on in any order.
+        if withdrawal.is_set_before(self.view.borrow().change_time) {
+            return Err(Withdrawal::describe_refusal());
         }
         let call = async {
             let mut unanswered_leader = None;
@@ -355,6 +364,9 @@ impl Group {
                 }
                 sleep(CALL_RETRY_INTERVAL).await;
                 leader = self.wait_for_leader().await.map_err(ApiError::report_unknown_result)?;
+                if withdrawal.is_set() {
+                    return Err(ApiError::report_unknown_result("the connection to the leader was interrupted"));
+                }
             }
         };
         let result = self.run_until_deadline(Instant::now() + CALL_TIMEOUT, call).await;

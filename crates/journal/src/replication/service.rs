@@ -1,6 +1,9 @@
 //! The task that connects a [`Replica`] to its peers, the journal's thread, the driver and the API.
 
-use std::collections::{BTreeMap, HashMap};
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -11,13 +14,14 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
+use super::calls::{ForwardedCalls, ReceivedCalls};
 use super::messages::Output;
 use super::replica::{Replica, ReplicaConfig, TICK_NS};
 use super::storage::{Job, READ_ONLY_TERM};
 use super::transport::{PeerMessage, Transport};
 use super::wall_clock::{ClockReading, PeerClocks, read_machine_time_ns};
 use super::{GroupView, Leader, Membership, ReplicaLink};
-use crate::inbox::{InboxSender, Input, Relay, ReplySender, Request, Withdrawal};
+use crate::inbox::{InboxSender, Input, Relay, Request};
 use crate::{StoredLog, read_unix_time_us};
 
 const CLOCK_READING_INTERVAL_NS: i64 = 8 * TICK_NS;
@@ -36,6 +40,8 @@ pub enum Event {
     Links(Vec<Vec<ReplicaLink>>),
     /// A connection to or from this peer is new, so earlier messages may be lost.
     Connected(usize),
+    /// A connection that carried this peer's messages has ended.
+    Disconnected(usize),
     Stored {
         number: u64,
         applied_index: u64,
@@ -104,9 +110,8 @@ pub struct Service {
     is_read_due: bool,
     /// Later reads share one request, after the confirmation or on the next tick.
     is_read_in_flight: bool,
-    forwarded_calls: HashMap<u64, (ReplySender, Withdrawal)>,
-    /// The calls that this replica has not answered, by their sender and ID.
-    received_calls: HashMap<(usize, u64), Withdrawal>,
+    forwarded_calls: ForwardedCalls,
+    received_calls: ReceivedCalls,
     /// It starts at a random value, so that a reply to an earlier boot matches no call.
     last_call_id: u64,
     peer_clocks: PeerClocks,
@@ -128,8 +133,8 @@ impl Service {
             read_count: 0,
             is_read_due: false,
             is_read_in_flight: false,
-            forwarded_calls: HashMap::new(),
-            received_calls: HashMap::new(),
+            forwarded_calls: ForwardedCalls::default(),
+            received_calls: ReceivedCalls::default(),
             last_call_id: generate_id(),
             peer_clocks: PeerClocks::default(),
             next_clock_reading_ns: 0,
@@ -142,9 +147,7 @@ impl Service {
         let mut events = Vec::new();
         loop {
             tokio::select! {
-                _ = queue.recv_many(&mut events, MAX_PASS_EVENTS) => {
-                    events.drain(..).for_each(|event| self.handle_event(event));
-                }
+                _ = queue.recv_many(&mut events, MAX_PASS_EVENTS) => self.handle_batch(&mut events),
                 _ = ticks.tick() => self.handle_tick(),
             }
             let now_ns = read_monotonic_ns();
@@ -158,9 +161,23 @@ impl Service {
         }
     }
 
+    fn handle_batch(&mut self, events: &mut Vec<Event>) {
+        if events.iter().any(|event| matches!(event, Event::Call { .. })) {
+            self.send_withdrawals();
+        }
+        events.drain(..).for_each(|event| self.handle_event(event));
+    }
+
     fn perform_outputs(&mut self, now_ns: i64) {
         for output in self.replica.take_outputs(now_ns) {
             self.perform_output(output);
+        }
+    }
+
+    fn send_withdrawals(&mut self) {
+        let Some(leader) = self.leader else { return };
+        for id in self.forwarded_calls.take_withdrawn_ids() {
+            self.links.transport.send_message(leader.index, PeerMessage::Withdrawal { id });
         }
     }
 
@@ -176,14 +193,8 @@ impl Service {
             view.timeout_extension = timeout_extension;
             false
         });
-        self.forwarded_calls.retain(|&id, (reply, withdrawal)| {
-            let is_closed = reply.is_closed();
-            if let Some(leader) = self.leader.filter(|_| is_closed || withdrawal.is_set()) {
-                self.links.transport.send_message(leader.index, PeerMessage::Withdrawal { id });
-            }
-            !is_closed
-        });
-        self.received_calls.retain(|_, withdrawal| withdrawal.is_shared());
+        self.send_withdrawals();
+        self.received_calls.remove_answered_calls();
         let has_median = self.peer_clocks.publish_correction();
         self.links.view.send_if_modified(|view| {
             let is_overdue = view.leader.is_some() && view.change_time.elapsed() > PEER_CLOCK_TIMEOUT;
@@ -216,9 +227,12 @@ impl Service {
                 membership.replace_links(gateways);
             }
             Event::Connected(peer) if self.leader.is_some_and(|leader| leader.index == peer) => {
-                self.forwarded_calls.clear()
+                // The leader may have received some of them nevertheless.
+                for id in self.forwarded_calls.drop_calls() {
+                    self.links.transport.send_message(peer, PeerMessage::Withdrawal { id });
+                }
             }
-            Event::Connected(_) => {}
+            Event::Connected(peer) | Event::Disconnected(peer) => self.received_calls.drop_calls(peer),
             Event::Stored { number, applied_index, is_witnessed } => {
                 self.replica.is_witnessed = is_witnessed;
                 self.replica.handle_stored(number, applied_index, now_ns)
@@ -259,7 +273,7 @@ impl Service {
             Event::Call { leader, .. } if Some(leader) != self.leader => {}
             Event::Call { leader: Leader { index, term }, request: Request { operation, reply, withdrawal } } => {
                 self.last_call_id = self.last_call_id.wrapping_add(1);
-                self.forwarded_calls.insert(self.last_call_id, (reply, withdrawal));
+                self.forwarded_calls.insert_call(self.last_call_id, reply, withdrawal);
                 self.links.transport.send_message(index, PeerMessage::Call { id: self.last_call_id, term, operation });
             }
         }
@@ -269,23 +283,17 @@ impl Service {
         match message {
             PeerMessage::Replica(envelope) => self.replica.handle_envelope(sender, envelope, now_ns),
             PeerMessage::Call { id, term, operation } => {
-                let ((reply, result), transport) = (oneshot::channel(), self.links.transport.clone());
-                let withdrawal = self.received_calls.entry((sender, id)).or_default().clone();
+                let (reply, withdrawal, result) = self.received_calls.insert_call(sender, id);
+                let transport = self.links.transport.clone();
                 self.links
                     .driver
                     .send_input(Input::Request { term, request: Request { operation, reply, withdrawal } });
                 tokio::spawn(async move {
-                    transport.send_message(sender, PeerMessage::Reply { id, result: result.await.ok() });
+                    transport.send_message(sender, PeerMessage::Reply { id, result: result.await });
                 });
             }
-            PeerMessage::Withdrawal { id } => {
-                self.received_calls.get(&(sender, id)).into_iter().for_each(Withdrawal::set_flag)
-            }
-            PeerMessage::Reply { id, result } => {
-                if let Some(((reply, _), result)) = self.forwarded_calls.remove(&id).zip(result) {
-                    let _ = reply.send(result);
-                }
-            }
+            PeerMessage::Withdrawal { id } => self.received_calls.withdraw_call(sender, id),
+            PeerMessage::Reply { id, result } => self.forwarded_calls.finish_call(id, result),
             PeerMessage::Statuses(statuses) if self.leader.is_some_and(|leader| leader.index == sender) => {
                 self.links.driver.send_input(Input::Statuses(statuses));
             }
@@ -321,7 +329,7 @@ impl Service {
     fn publish_leader(&mut self) {
         let leader = self.replica.get_leader().map(|index| Leader { index, term: self.replica.get_term() });
         if std::mem::replace(&mut self.leader, leader) != leader {
-            self.forwarded_calls.clear();
+            self.forwarded_calls.drop_calls();
             let own_term = leader.filter(|leader| leader.index == self.config.index).map(|leader| leader.term);
             self.links.view.send_modify(|view| view.are_voters_witnessed = self.replica.are_voters_witnessed());
             self.links.driver.send_input(Input::Leadership(own_term));

@@ -112,6 +112,15 @@ impl Transport {
         Ok(Self { queues, gateway_connections, telemetry_coverage })
     }
 
+    /// Returns a transport of three replicas, and the queue of its messages to `peer_index`.
+    #[cfg(test)]
+    pub fn create_unconnected(peer_index: usize) -> (Self, mpsc::Receiver<PeerMessage>) {
+        let (mut queues, (sender, messages)) = (vec![None; 3], mpsc::channel(MAX_QUEUED_MESSAGES));
+        queues[peer_index] = Some((sender, mpsc::channel(1).0));
+        let telemetry_coverage = Arc::new(TelemetryCoverage::new(3));
+        (Self { queues, gateway_connections: Vec::new(), telemetry_coverage }, messages)
+    }
+
     /// The message is lost if the connection is down or breaks. [`Event::Connected`] follows when it is back.
     pub fn send_message(&self, receiver: usize, message: PeerMessage) {
         let Some((messages, appends)) = &self.queues[receiver] else { return };
@@ -246,13 +255,15 @@ async fn serve_connection(
         },
         Purpose::Messages => {
             deliver_event(Event::Connected(sender))?;
-            loop {
-                deliver_event(Event::Message {
-                    sender,
-                    shared_key,
-                    message: connection.read_frame(MESSAGE_TIMEOUT).await?,
-                })?;
-            }
+            let receive_messages = async {
+                loop {
+                    let message = connection.read_frame(MESSAGE_TIMEOUT).await?;
+                    deliver_event(Event::Message { sender, shared_key, message })?;
+                }
+            };
+            let result = receive_messages.await;
+            events.send_event(Event::Disconnected(sender));
+            result
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
-use axum::http::Extensions;
+use axum::http::{Extensions, Method};
 use axum::response::Response;
 use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
@@ -30,7 +30,6 @@ use crate::http::access::Credential;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Exceeds the time for which a replica waits for a leader.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The others belong to the client's connection, or carry its token.
 const FORWARDED_HEADERS: [&str; 3] = ["content-type", "last-event-id", "prefer"];
 
@@ -164,7 +163,13 @@ impl Peer {
     /// The request's stream stays open after its body, and ends when the client withdraws the request.
     pub async fn send_request(&self, BufferedRequest { parts, body }: BufferedRequest) -> Result<Response, ApiError> {
         let describe_refusal = |error| ApiError::Unavailable(format!("the request is for {error}"));
+        let (withdrawal, is_held) =
+            (get_withdrawal(&parts.extensions), matches!(*self.link.borrow(), Link::Connecting));
         let mut sender = self.wait_for_sender().await.map_err(describe_refusal)?;
+        // The requests that have waited for the link go on in any order.
+        if is_held && withdrawal.is_set() && parts.method == Method::POST {
+            return Err(Withdrawal::describe_refusal());
+        }
         let context = RequestContext { credential: Credential::from_parts(&parts), body_bytes: body.len() };
         let mut builder = Request::builder()
             .method(&parts.method)
@@ -173,12 +178,9 @@ impl Peer {
         for name in FORWARDED_HEADERS {
             builder = parts.headers.get(name).into_iter().fold(builder, |builder, value| builder.header(name, value));
         }
-        let withdrawal = get_withdrawal(&parts.extensions);
-        let (_reply_guard, reply_watcher) = watch::channel(());
+        let (_reply_guard, mut reply_watcher) = watch::channel(());
         let wait_for_withdrawal = async move {
-            while !withdrawal.is_set() && reply_watcher.has_changed().is_ok() {
-                sleep(WITHDRAWAL_POLL_INTERVAL).await;
-            }
+            tokio::select! { () = withdrawal.wait_for_flag() => {}, _ = reply_watcher.changed() => {} }
         };
         let chunks = stream::iter([Ok::<_, Infallible>(body)]).chain(stream::pending().take_until(wait_for_withdrawal));
         let request = builder.body(Body::from_stream(chunks)).expect("its parts are those of a valid request");

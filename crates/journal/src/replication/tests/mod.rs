@@ -16,6 +16,8 @@ use super::messages::{Body, Download, Envelope, Output};
 use super::recovery::{Phase, Status};
 use super::replica::{Replica, TICK_NS};
 use super::*;
+use crate::inbox::create_inbox;
+use crate::test_support::create_journal;
 use crate::{LogPosition, LogWrite, StoredLog};
 
 const STEP_NS: i64 = 5 * MILLISECOND_NS;
@@ -446,6 +448,32 @@ fn restarted_replica_does_not_vote_again_in_a_term_that_it_may_have_forgotten() 
         });
         assert_eq!(response.unwrap().reject, is_rejected, "term {term}");
     }
+}
+
+/// Bug 1002. The driver drops each request, as a leader does whose term ends.
+#[test]
+fn withdrawn_request_goes_to_no_later_leader() {
+    let ((_directory, writer, _), (driver, inbox)) = (create_journal(), create_inbox().unwrap());
+    let early_withdrawal = Withdrawal::default();
+    early_withdrawal.set_flag();
+    let (group, _threads) = start_replica(Membership::default(), writer, driver).unwrap();
+    let (request_sender, requests) = mpsc::channel();
+    thread::spawn(move || {
+        for input in inbox.queue {
+            if let Input::Request { request, .. } = input {
+                request.withdrawal.set_flag();
+                let _ = request_sender.send(());
+            }
+        }
+    });
+    Runtime::new().unwrap().block_on(async {
+        group.view.clone().wait_for(|view| view.leader.is_some()).await.unwrap();
+        for (withdrawal, expected_count) in [(early_withdrawal, 0), (Withdrawal::default(), 1)] {
+            let result = group.call_leader_for_client(Operation::GetRecovery { aircraft: None }, &withdrawal).await;
+            assert!(matches!(result, Err(ApiError::Unavailable(_))));
+            assert_eq!(requests.try_iter().count(), expected_count);
+        }
+    });
 }
 
 #[tokio::test]
