@@ -13,6 +13,7 @@ mod messages;
 mod recovery;
 mod replica;
 mod service;
+mod status_relay;
 mod storage;
 mod telemetry;
 #[cfg(test)]

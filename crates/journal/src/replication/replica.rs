@@ -52,6 +52,15 @@ pub struct ReplicaConfig {
     pub is_replacement: bool,
 }
 
+/// What a peer's latest status says about the connection of this replica's messages.
+#[derive(Clone, Copy)]
+pub struct Echo {
+    /// Each message that was sent before this time has arrived, or is lost.
+    pub sent_ns: i64,
+    /// By how much this round trip exceeded the shortest recent one.
+    pub queue_delay_ns: i64,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Peer {
     boot: Option<u64>,
@@ -191,6 +200,13 @@ impl Replica {
     /// Returns a lower bound on the monotonic time of the peer `index` at this replica's `time_ns`.
     pub fn convert_to_peer_ns(&self, index: usize, time_ns: i64) -> Option<i64> {
         self.peers[index].status.map(|(status, received_ns)| status.sent_ns + (time_ns - received_ns))
+    }
+
+    pub fn find_echo(&self, index: usize) -> Option<Echo> {
+        let Peer { status, round_trip_ns, .. } = self.peers[index];
+        let (status, received_ns) = status?;
+        let sent_ns = status.echoed_ns?;
+        Some(Echo { sent_ns, queue_delay_ns: received_ns - sent_ns - round_trip_ns? })
     }
 
     /// Returns the time before which a peer supports no other leader.

@@ -17,6 +17,7 @@ use tokio::time::MissedTickBehavior;
 use super::calls::{ForwardedCalls, ReceivedCalls};
 use super::messages::Output;
 use super::replica::{Replica, ReplicaConfig, TICK_NS};
+use super::status_relay::StatusRelay;
 use super::storage::{Job, READ_ONLY_TERM};
 use super::transport::{PeerMessage, Transport};
 use super::wall_clock::{ClockReading, PeerClocks, read_machine_time_ns};
@@ -114,6 +115,8 @@ pub struct Service {
     received_calls: ReceivedCalls,
     /// It starts at a random value, so that a reply to an earlier boot matches no call.
     last_call_id: u64,
+    /// By the peer's index.
+    status_relays: BTreeMap<usize, StatusRelay>,
     peer_clocks: PeerClocks,
     next_clock_reading_ns: i64,
 }
@@ -136,6 +139,10 @@ impl Service {
             forwarded_calls: ForwardedCalls::default(),
             received_calls: ReceivedCalls::default(),
             last_call_id: generate_id(),
+            status_relays: (0..config.replica_count)
+                .filter(|&index| index != config.index)
+                .map(|index| (index, StatusRelay::default()))
+                .collect(),
             peer_clocks: PeerClocks::default(),
             next_clock_reading_ns: 0,
         }
@@ -158,6 +165,7 @@ impl Service {
                 self.perform_outputs(now_ns);
             }
             self.publish_view(now_ns);
+            self.relay_statuses(now_ns);
         }
     }
 
@@ -171,6 +179,20 @@ impl Service {
     fn perform_outputs(&mut self, now_ns: i64) {
         for output in self.replica.take_outputs(now_ns) {
             self.perform_output(output);
+        }
+    }
+
+    fn relay_statuses(&mut self, now_ns: i64) {
+        for (&receiver, relay) in &mut self.status_relays {
+            let Some(echo) = self.replica.find_echo(receiver) else { continue };
+            while let Some(statuses) = relay.take_message(echo, now_ns) {
+                // In the receiver's clock, a status ages while it waits in a queue or a socket.
+                let convert_time = |timed: TimedStatus| {
+                    Some(TimedStatus { time_ns: self.replica.convert_to_peer_ns(receiver, timed.time_ns)?, ..timed })
+                };
+                let message = PeerMessage::Statuses(statuses.into_iter().filter_map(convert_time).collect());
+                self.links.transport.send_message(receiver, message);
+            }
         }
     }
 
@@ -252,16 +274,8 @@ impl Service {
                 let _ = reply.send(self.replica.bootstrap_without_peer(absent_index, now_ns, now_unix_ms));
             }
             Event::Statuses(statuses) => {
-                for receiver in (0..self.config.replica_count).filter(|&index| index != self.config.index) {
-                    // In the receiver's clock, a status ages while it waits in a queue or a socket.
-                    let convert_time = |timed: &TimedStatus| {
-                        Some(TimedStatus {
-                            time_ns: self.replica.convert_to_peer_ns(receiver, timed.time_ns)?,
-                            ..timed.clone()
-                        })
-                    };
-                    let message = PeerMessage::Statuses(statuses.iter().filter_map(convert_time).collect());
-                    self.links.transport.send_message(receiver, message);
+                for relay in self.status_relays.values_mut() {
+                    statuses.iter().for_each(|status| relay.push_status(status.clone()));
                 }
             }
             Event::Relay { receiver, relay } => self.links.transport.send_message(receiver, PeerMessage::Relay(relay)),
@@ -330,6 +344,7 @@ impl Service {
         let leader = self.replica.get_leader().map(|index| Leader { index, term: self.replica.get_term() });
         if std::mem::replace(&mut self.leader, leader) != leader {
             self.forwarded_calls.drop_calls();
+            self.status_relays.values_mut().for_each(StatusRelay::drop_statuses);
             let own_term = leader.filter(|leader| leader.index == self.config.index).map(|leader| leader.term);
             self.links.view.send_modify(|view| view.are_voters_witnessed = self.replica.are_voters_witnessed());
             self.links.driver.send_input(Input::Leadership(own_term));

@@ -67,7 +67,7 @@ fn replicas_with_a_round_trip_of_400_ms_elect_a_leader_that_holds_its_lease() {
 }
 
 /// Returns a group that has a leader, on connections that lose nothing.
-fn start_distant_group(seed: u64, round_trip_ms: i64) -> Simulation {
+pub(super) fn start_distant_group(seed: u64, round_trip_ms: i64) -> Simulation {
     let mut simulation = Simulation {
         latency_ns: round_trip_ms * MILLISECOND_NS / 2,
         loss_ratio: 0.0,

@@ -2,6 +2,7 @@
 
 mod health;
 mod links;
+mod status_relay;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
@@ -84,6 +85,8 @@ struct Simulation {
     latency_ns: i64,
     /// The time that each byte of an append occupies its connection.
     append_ns_per_byte: i64,
+    /// By sender and receiver: until when other traffic occupies the link.
+    busy_until_ns: [[i64; 3]; 3],
     is_cut: [[bool; 3]; 3],
     /// For each epoch, the longest state that a replica has shown in it.
     shown: HashMap<u64, Vec<u64>>,
@@ -113,6 +116,7 @@ impl Simulation {
             links: Default::default(),
             latency_ns: 0,
             append_ns_per_byte: 0,
+            busy_until_ns: Default::default(),
             is_cut: Default::default(),
             shown: HashMap::new(),
             shown_by_lineage: HashMap::new(),
@@ -265,7 +269,8 @@ impl Simulation {
                 Output::Send { receiver, envelope } => {
                     let byte_count = if let Body::RaftAppend(bytes) = &envelope.body { bytes.len() } else { 0 };
                     let link = &mut self.links[index][receiver][usize::from(byte_count > 0)];
-                    let start_ns = link.back().map_or(0, |&(arrival_ns, _)| arrival_ns).max(now_ns + self.latency_ns);
+                    let free_ns = now_ns.max(self.busy_until_ns[index][receiver]);
+                    let start_ns = link.back().map_or(0, |&(arrival_ns, _)| arrival_ns).max(free_ns + self.latency_ns);
                     link.push_back((start_ns + byte_count as i64 * self.append_ns_per_byte, envelope));
                 }
                 Output::Readable(number) => {

@@ -1,0 +1,71 @@
+//! Sends the aircraft's statuses to one follower, no faster than its link carries them.
+//!
+//! Raft's messages share the link, and any queue on it delays them. So only a *window* of statuses is unacknowledged, and
+//! that shrinks when the round trip grows. The others wait here, where a newer status replaces its aircraft's older one.
+
+use std::collections::{HashMap, VecDeque};
+
+use gerrow_gateway_core::MILLISECOND_NS;
+use gerrow_gateway_core::status_table::TimedStatus;
+
+use super::replica::Echo;
+
+/// Above the jitter that the two replicas' ticks cause, and far below the election timeout.
+const MAX_QUEUE_DELAY_NS: i64 = 75 * MILLISECOND_NS;
+const MIN_WINDOW_STATUSES: usize = 4;
+const MAX_MESSAGE_STATUSES: usize = 32;
+
+pub struct StatusRelay {
+    /// By aircraft.
+    waiting_statuses: HashMap<u32, TimedStatus>,
+    /// The keys of `waiting_statuses`, with the one that has waited longest first.
+    waiting_aircraft: VecDeque<u32>,
+    /// When each unacknowledged status was sent.
+    sent_times_ns: VecDeque<i64>,
+    window_statuses: usize,
+    /// An echo of an earlier time shows a delay to which the window has already been adapted.
+    last_decrease_ns: i64,
+}
+
+impl Default for StatusRelay {
+    fn default() -> Self {
+        Self {
+            waiting_statuses: HashMap::new(),
+            waiting_aircraft: VecDeque::new(),
+            sent_times_ns: VecDeque::new(),
+            window_statuses: 4 * MIN_WINDOW_STATUSES,
+            last_decrease_ns: i64::MIN,
+        }
+    }
+}
+
+impl StatusRelay {
+    pub fn push_status(&mut self, status: TimedStatus) {
+        let aircraft = status.aircraft;
+        if self.waiting_statuses.insert(aircraft, status).is_none() {
+            self.waiting_aircraft.push_back(aircraft);
+        }
+    }
+
+    pub fn drop_statuses(&mut self) {
+        self.waiting_statuses.clear();
+        self.waiting_aircraft.clear();
+    }
+
+    /// Returns the statuses of the next message, if the window has room. `echo` is the follower's latest.
+    pub fn take_message(&mut self, echo: Echo, now_ns: i64) -> Option<Vec<TimedStatus>> {
+        let acknowledged_count = self.sent_times_ns.partition_point(|&sent_ns| sent_ns < echo.sent_ns);
+        self.sent_times_ns.drain(..acknowledged_count);
+        if echo.queue_delay_ns <= MAX_QUEUE_DELAY_NS {
+            self.window_statuses += acknowledged_count.min(self.waiting_aircraft.len());
+        } else if echo.sent_ns > self.last_decrease_ns {
+            self.window_statuses = (self.window_statuses / 2).max(MIN_WINDOW_STATUSES);
+            self.last_decrease_ns = now_ns;
+        }
+        let free_count = self.window_statuses.saturating_sub(self.sent_times_ns.len());
+        let status_count = free_count.min(self.waiting_aircraft.len()).min(MAX_MESSAGE_STATUSES);
+        self.sent_times_ns.extend(std::iter::repeat_n(now_ns, status_count));
+        let aircraft = self.waiting_aircraft.drain(..status_count);
+        (status_count > 0).then(|| aircraft.filter_map(|aircraft| self.waiting_statuses.remove(&aircraft)).collect())
+    }
+}

@@ -1,0 +1,58 @@
+//! The relay of the aircraft's statuses, on the connection of the simulated replicas' messages.
+
+use gerrow_gateway_core::test_support::create_healthy_status;
+
+use super::super::status_relay::StatusRelay;
+use super::links::start_distant_group;
+use super::*;
+
+const STATUS_BYTES: i64 = 600;
+const REFRESH_INTERVAL_NS: i64 = 400 * MILLISECOND_NS;
+
+/// Relays for 20 s. Returns the longest delay of a message beyond the link's latency, and the longest time between two
+/// statuses of one aircraft in the second half.
+fn measure_relay_ms(aircraft_count: u32, rate_kbit_s: i64, round_trip_ms: i64) -> (i64, i64) {
+    let mut simulation = start_distant_group(1, round_trip_ms);
+    let ([leader, follower, _], mut relay) = (simulation.find_roles(), StatusRelay::default());
+    let (start_ns, status) = (simulation.now_ns, create_healthy_status());
+    let (mut sent_times_ns, mut max_delay_ns, mut max_interval_ns) = (vec![start_ns; aircraft_count as usize], 0, 0);
+    for step in 0..20_000 * MILLISECOND_NS / STEP_NS {
+        simulation.run_step();
+        let (now_ns, step_count) = (simulation.now_ns, REFRESH_INTERVAL_NS / STEP_NS);
+        for aircraft in
+            (0..aircraft_count).filter(|&aircraft| i64::from(aircraft / 32) % step_count == step % step_count)
+        {
+            relay.push_status(TimedStatus { aircraft, status: status.clone(), time_ns: now_ns });
+        }
+        let echo = simulation.get_replica(leader).find_echo(follower).unwrap();
+        let busy_until_ns = &mut simulation.busy_until_ns[leader][follower];
+        for status in std::iter::from_fn(|| relay.take_message(echo, now_ns)).flatten() {
+            *busy_until_ns = now_ns.max(*busy_until_ns) + STATUS_BYTES * 8 * MILLISECOND_NS / rate_kbit_s;
+            sent_times_ns[status.aircraft as usize] = now_ns;
+        }
+        max_delay_ns = max_delay_ns.max(*busy_until_ns - now_ns);
+        if now_ns - start_ns > 10_000 * MILLISECOND_NS {
+            max_interval_ns = max_interval_ns.max(now_ns - sent_times_ns.iter().min().unwrap());
+        }
+    }
+    (max_delay_ns / MILLISECOND_NS, max_interval_ns / MILLISECOND_NS)
+}
+
+/// Bug 1032.
+#[test]
+fn statuses_build_no_queue_on_a_narrow_link() {
+    for (aircraft_count, round_trip_ms) in [(20, 0), (400, 0), (400, 400)] {
+        let (delay_ms, interval_ms) = measure_relay_ms(aircraft_count, 160, round_trip_ms);
+        println!("{aircraft_count} aircraft, round trip {round_trip_ms} ms: delay {delay_ms}, interval {interval_ms}");
+        assert!(delay_ms < 700 + round_trip_ms, "{aircraft_count} aircraft: a message waited {delay_ms} ms");
+        assert!(interval_ms < i64::from(aircraft_count) * 60, "{aircraft_count} aircraft: {interval_ms} ms");
+    }
+}
+
+#[test]
+fn wide_link_carries_every_status() {
+    for round_trip_ms in [0, 400] {
+        let (_, interval_ms) = measure_relay_ms(2000, 1_000_000, round_trip_ms);
+        assert!(interval_ms <= 450, "round trip {round_trip_ms} ms: {interval_ms} ms between two statuses");
+    }
+}
