@@ -4,8 +4,8 @@
 //! The replica deletes the file when it has stopped waiting, so that a request never applies twice.
 
 use std::fs;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -77,32 +77,68 @@ fn read_live_request(path: &Path) -> Option<String> {
     matches!(file.try_lock_shared(), Err(fs::TryLockError::WouldBlock)).then(|| io::read_to_string(&file).ok())?
 }
 
+fn is_deleted(file: &fs::File) -> bool {
+    file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+}
+
+/// Waits for any other run to end. Returns a locked file of this run's own, which only the replica can then delete.
+fn write_request(path: &Path, absent_host: &str) -> io::Result<fs::File> {
+    loop {
+        let mut file = fs::File::options().append(true).create(true).open(path)?;
+        file.lock()?;
+        let metadata = file.metadata()?;
+        if metadata.nlink() > 0 && metadata.len() > 0 {
+            // It is an interrupted run's.
+            fs::remove_file(path)?;
+        } else if metadata.nlink() > 0 {
+            // The umask may forbid the gateway's user to read it.
+            file.set_permissions(fs::Permissions::from_mode(0o644))?;
+            return file.write_all(absent_host.as_bytes()).map(|()| file);
+        }
+    }
+}
+
 /// Makes each running replica that waits only for `absent_host` form a group without it.
 ///
 /// `data_directories` are those of the gateways on this machine.
 pub fn request_bootstrap(data_directories: &[PathBuf], absent_host: &str) -> Result<()> {
     let mut requests = Vec::new();
     for path in data_directories.iter().map(|directory| directory.join(REQUEST_FILE_NAME)) {
-        let write_request = || {
-            fs::write(&path, absent_host)?;
-            // The umask may forbid the gateway's user to read it.
-            fs::set_permissions(&path, fs::Permissions::from_mode(0o644))?;
-            let file = fs::File::open(&path)?;
-            file.lock().map(|()| file)
-        };
-        let lock = write_request().with_context(|| format!("cannot write {}", path.display()))?;
-        requests.push((path, lock));
+        let file = write_request(&path, absent_host).with_context(|| format!("cannot write {}", path.display()))?;
+        requests.push((path, file));
     }
     let deadline = Instant::now() + REQUEST_TIMEOUT;
-    while requests.iter().any(|(path, _)| path.exists()) && Instant::now() < deadline {
+    while !requests.iter().all(|(_, file)| is_deleted(file)) && Instant::now() < deadline {
         std::thread::sleep(POLL_INTERVAL);
     }
-    let is_consumed = |path: &PathBuf| fs::remove_file(path).is_err_and(|error| error.kind() == ErrorKind::NotFound);
-    if requests.iter().filter(|(path, _)| is_consumed(path)).count() == 0 {
+    let is_consumed = |(path, file): &&(PathBuf, fs::File)| {
+        is_deleted(file) || fs::remove_file(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+    };
+    if requests.iter().filter(is_consumed).count() == 0 {
         bail!(
             "no running replica on this machine was waiting only for {absent_host} within {REQUEST_TIMEOUT:?}; start both \
              other replicas, and pass the host that their logs name"
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1046. No replica runs, so both runs must fail.
+    #[test]
+    fn overlapping_runs_do_not_take_each_other_for_the_replica() {
+        let directory = tempfile::tempdir().unwrap();
+        let (directories, path) = ([directory.path().to_owned()], directory.path().join(REQUEST_FILE_NAME));
+        std::thread::scope(|scope| {
+            let first = scope.spawn(|| request_bootstrap(&directories, "host"));
+            while !path.exists() && !first.is_finished() {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            assert!(request_bootstrap(&directories, "host").is_err());
+            assert!(first.join().unwrap().is_err());
+        });
+    }
 }
