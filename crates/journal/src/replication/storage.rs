@@ -1,5 +1,6 @@
 //! The thread that writes the journal, so that a slow disk delays no heartbeat.
 
+use std::cell::LazyCell;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -87,14 +88,12 @@ impl StorageThread {
     fn replace_journal(&mut self, Download { source, min_applied, may_have_diverged }: Download) -> Option<()> {
         let address = resolve_address(self.membership.replicas[source].get_link().address);
         let download = |writer: &mut JournalWriter| {
-            let mut chunks = {
+            let held_names = list_file_names(&get_segment_directory(&writer.get_path()))?;
+            // The import first drops the old tables, for any time, and the source ends a download that is not read.
+            let mut chunks = LazyCell::new(|| {
                 let _context = self.runtime.enter();
-                download_journal(
-                    self.membership.clone(),
-                    source,
-                    list_file_names(&get_segment_directory(&writer.get_path()))?,
-                )
-            };
+                download_journal(self.membership.clone(), source, held_names)
+            });
             writer.import_snapshot(|| match chunks.blocking_recv().context("the gateway is stopping")?? {
                 SnapshotChunk::End { applied, .. } if applied < min_applied => {
                     bail!("it has restarted with an older journal")
@@ -153,5 +152,38 @@ impl StorageThread {
             }
             std::thread::sleep(RETRY_INTERVAL);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::inbox::create_inbox;
+    use crate::open_connection;
+    use crate::replication::ReplicaLink;
+    use crate::test_support::create_journal;
+
+    /// Bug 1030. Another connection's lock stands for tables that take long to drop.
+    #[test]
+    fn download_starts_only_when_the_journal_can_take_it() {
+        let ((_directory, writer, _), source) = (create_journal(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (address, runtime) = (source.local_addr().unwrap(), tokio::runtime::Runtime::new().unwrap());
+        let link = ReplicaLink { host: String::new(), address, api_address: address, key: [1; 32] };
+        let blocker = open_connection(&writer.get_path()).unwrap();
+        blocker.execute_batch("BEGIN IMMEDIATE").unwrap();
+        writer.connection.busy_timeout(Duration::from_millis(200)).unwrap();
+        let mut storage = StorageThread {
+            writer,
+            membership: Arc::new(Membership { replicas: vec![link.into(); 3], ..Membership::default() }),
+            events: EventSender(tokio::sync::mpsc::unbounded_channel().0),
+            driver: create_inbox().unwrap().0,
+            runtime: runtime.handle().clone(),
+            has_leader: false,
+        };
+        storage.replace_journal(Download { source: 1, min_applied: Default::default(), may_have_diverged: false });
+        source.set_nonblocking(true).unwrap();
+        assert!(source.accept().is_err(), "the download started before the import");
     }
 }
