@@ -78,6 +78,11 @@ impl RecordStore {
         record.operators.entries.iter().filter(is_valid).cloned().collect()
     }
 
+    pub fn has_seen_token(&self, hash: TokenHash) -> bool {
+        let Cache { record, revoked, .. } = &*self.lock_cache();
+        revoked.contains(&hash) || record.operators.entries.iter().any(|entry| entry.token_hash == hash)
+    }
+
     pub fn list_revocations(&self) -> BTreeSet<TokenHash> {
         self.lock_cache().revoked.clone()
     }

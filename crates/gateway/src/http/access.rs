@@ -110,9 +110,10 @@ pub async fn identify_operator(
 pub async fn identify_client(authenticator: &Authenticator, parts: &Parts) -> Result<Operator, ApiError> {
     let (is_read, credential) = ([Method::GET, Method::HEAD].contains(&parts.method), Credential::from_parts(parts));
     // Without a token, the answer does not depend on the operators.
-    if credential.token_hash.is_some() {
+    if let Some(token_hash) = credential.token_hash {
         let refresh = authenticator.wait_until_current(Instant::now());
-        if is_read && DIAGNOSTIC_PATHS.contains(&parts.uri.path()) {
+        // Only a current replica can tell that a token is unknown, so any other replies with the cause of its outage.
+        if is_read && DIAGNOSTIC_PATHS.contains(&parts.uri.path()) && authenticator.has_seen_token(token_hash) {
             let _ = timeout(DIAGNOSTIC_REFRESH_TIMEOUT, refresh).await;
         } else {
             refresh.await?;

@@ -104,6 +104,11 @@ impl Authenticator {
         }
     }
 
+    /// Returns whether this replica has seen the token as valid or as revoked.
+    pub fn has_seen_token(&self, hash: TokenHash) -> bool {
+        Some(hash) == self.runner_token_hash || self.store.has_seen_token(hash)
+    }
+
     /// Waits until [`Self::authenticate_token`] reflects every change that this gateway had confirmed at `time`.
     pub async fn wait_until_current(&self, time: Instant) -> Result<(), ApiError> {
         if self.requires_token { self.store.wait_until_current(time).await } else { Ok(()) }
