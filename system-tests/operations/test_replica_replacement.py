@@ -1,6 +1,5 @@
 """A gateway's replica moves to another machine while the fleet flies, as in docs/guides/live-changes.md."""
 
-import subprocess
 from dataclasses import replace
 
 from launcher import CreateFleet, Fleet, Machine, Topology, wait_until
@@ -82,11 +81,5 @@ def test_other_gateway_follows_a_replacement(start_fleet: CreateFleet) -> None:
     for machine in fleet.replicas[:3]:
         wait_until(lambda machine=machine: f"replaced by one on {new.address}" in machine.read_log(), "it is announced")
     assert new.api.execute_command("drop", "release-cargo", aircraft=1)
-
-    def request_transfer() -> subprocess.CompletedProcess[str] | None:
-        result = fleet.run_gerrow("transfer", "1", "--to-gateway=0", "--gateway", new.api.url)
-        return None if "(HTTP 503)" in result.stderr else result
-
-    # The other gateway's replicas announce the replacement before they accept the new machine's requests.
-    result = wait_until(request_transfer, "both gateways answer")
+    result = fleet.run_gerrow("transfer", "1", "--to-gateway=0", "--gateway", new.api.url)
     assert (result.returncode, "is the last of gateway 1" in result.stderr) == (2, True), result.stderr

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 pub use bootstrap::request_bootstrap;
-pub use connection::{Connection, GatewayService};
+pub use connection::{AuthenticationFailure, Connection, GatewayService};
 use gerrow_api::{ApiError, ReplicaHealth, ReplicaState};
 use gerrow_gateway_core::operation::{Operation, Reply};
 use gerrow_gateway_core::status_table::TimedStatus;

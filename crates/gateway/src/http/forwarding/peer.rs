@@ -13,7 +13,7 @@ use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use gerrow_api::{ApiError, OtherGateway};
 use gerrow_journal::inbox::Withdrawal;
-use gerrow_journal::replication::{Connection, CurrentLink, GatewayService, MemberId};
+use gerrow_journal::replication::{AuthenticationFailure, Connection, CurrentLink, GatewayService, MemberId};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::sync::watch;
@@ -38,10 +38,13 @@ enum Link {
     Connecting,
     Connected(SendRequest<Body>),
     Failed(String),
+    /// A replica answered, but had other keys. It gets those of a new machine at any time, without notice.
+    Refused(String),
 }
 
 pub struct Peer {
     pub index: usize,
+    gateway: Gateway,
     link: watch::Sender<Link>,
     /// As it last reported.
     state: Mutex<GatewayState>,
@@ -63,14 +66,15 @@ impl Peer {
             link: watch::Sender::new(Link::Connecting),
             state: Mutex::default(),
             replicas: gateway.get_group().get_membership().gateways[index].clone(),
+            gateway,
         });
-        tokio::spawn(peer.clone().maintain_link(gateway));
+        tokio::spawn(peer.clone().maintain_link());
         peer
     }
 
-    async fn maintain_link(self: Arc<Self>, gateway: Gateway) {
+    async fn maintain_link(self: Arc<Self>) {
         loop {
-            match self.connect_to_any_replica(&gateway).await {
+            match self.connect_to_any_replica().await {
                 Ok(sender) => {
                     self.link.send_replace(Link::Connected(sender.clone()));
                     while self.probe_replica(sender.clone()).await.is_ok() {
@@ -79,15 +83,16 @@ impl Peer {
                     self.link.send_replace(Link::Connecting);
                 }
                 Err(error) => {
-                    self.link.send_replace(Link::Failed(format!("{error:#}")));
+                    let create_link = if error.is::<AuthenticationFailure>() { Link::Refused } else { Link::Failed };
+                    self.link.send_replace(create_link(format!("{error:#}")));
                     sleep(PROBE_INTERVAL).await;
                 }
             }
         }
     }
 
-    async fn connect_to_any_replica(&self, gateway: &Gateway) -> Result<SendRequest<Body>> {
-        let membership = gateway.get_group().get_membership();
+    async fn connect_to_any_replica(&self) -> Result<SendRequest<Body>> {
+        let membership = self.gateway.get_group().get_membership();
         let replicas = &membership.gateways[self.index];
         ensure!(
             !replicas.is_empty(),
@@ -126,7 +131,7 @@ impl Peer {
     pub fn describe_gateway(&self) -> OtherGateway {
         let GatewayState { id_prefix, active_aircraft, .. } = acquire_lock(&self.state).clone();
         let error = match &*self.link.borrow() {
-            Link::Failed(cause) => Some(cause.clone()),
+            Link::Failed(cause) | Link::Refused(cause) => Some(cause.clone()),
             _ => None,
         };
         OtherGateway {
@@ -154,17 +159,19 @@ impl Peer {
     async fn wait_for_sender(&self) -> Result<SendRequest<Body>, ApiError> {
         let mut link = self.link.subscribe();
         match link.wait_for(|link| !matches!(link, Link::Connecting)).await.as_deref() {
-            Ok(Link::Connected(sender)) => Ok(sender.clone()),
-            Ok(Link::Failed(cause)) => Err(self.describe_outage(cause)),
+            Ok(Link::Connected(sender)) => return Ok(sender.clone()),
+            Ok(Link::Failed(cause)) => return Err(self.describe_outage(cause)),
+            Ok(Link::Refused(_)) => {}
             _ => unreachable!("this peer holds the sender, and the state is not `Connecting`"),
         }
+        self.connect_to_any_replica().await.map_err(|error| self.describe_outage(&format!("{error:#}")))
     }
 
     /// The request's stream stays open after its body, and ends when the client withdraws the request.
     pub async fn send_request(&self, BufferedRequest { parts, body }: BufferedRequest) -> Result<Response, ApiError> {
         let describe_refusal = |error| ApiError::Unavailable(format!("the request is for {error}"));
         let (withdrawal, is_held) =
-            (get_withdrawal(&parts.extensions), matches!(*self.link.borrow(), Link::Connecting));
+            (get_withdrawal(&parts.extensions), !matches!(*self.link.borrow(), Link::Connected(_)));
         let mut sender = self.wait_for_sender().await.map_err(describe_refusal)?;
         // The requests that have waited for the link go on in any order.
         if is_held && withdrawal.is_set() && parts.method == Method::POST {
