@@ -57,8 +57,7 @@ pub struct ReplicaConfig {
 pub struct Echo {
     /// Each message that was sent before this time has arrived, or is lost.
     pub sent_ns: i64,
-    /// By how much this round trip exceeded the shortest recent one.
-    pub queue_delay_ns: i64,
+    pub round_trip_ns: i64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -203,10 +202,8 @@ impl Replica {
     }
 
     pub fn find_echo(&self, index: usize) -> Option<Echo> {
-        let Peer { status, round_trip_ns, .. } = self.peers[index];
-        let (status, received_ns) = status?;
-        let sent_ns = status.echoed_ns?;
-        Some(Echo { sent_ns, queue_delay_ns: received_ns - sent_ns - round_trip_ns? })
+        let (status, received_ns) = self.peers[index].status?;
+        status.echoed_ns.map(|sent_ns| Echo { sent_ns, round_trip_ns: received_ns - sent_ns })
     }
 
     /// Returns the time before which a peer supports no other leader.

@@ -12,7 +12,9 @@ use super::replica::Echo;
 
 /// Above the jitter that the two replicas' ticks cause, and far below the election timeout.
 const MAX_QUEUE_DELAY_NS: i64 = 75 * MILLISECOND_NS;
-const MIN_WINDOW_STATUSES: usize = 4;
+const MIN_WINDOW_STATUSES: f64 = 2.0;
+/// The window doubles with each round trip until its first decrease, and then grows by this fraction.
+const GROWTH_AFTER_DECREASE: f64 = 0.25;
 const MAX_MESSAGE_STATUSES: usize = 32;
 
 pub struct StatusRelay {
@@ -22,9 +24,11 @@ pub struct StatusRelay {
     waiting_aircraft: VecDeque<u32>,
     /// When each unacknowledged status was sent.
     sent_times_ns: VecDeque<i64>,
-    window_statuses: usize,
+    window_statuses: f64,
     /// An echo of an earlier time shows a delay to which the window has already been adapted.
-    last_decrease_ns: i64,
+    last_decrease_ns: Option<i64>,
+    /// The round trip without a queue of statuses.
+    base_round_trip_ns: i64,
 }
 
 impl Default for StatusRelay {
@@ -33,8 +37,9 @@ impl Default for StatusRelay {
             waiting_statuses: HashMap::new(),
             waiting_aircraft: VecDeque::new(),
             sent_times_ns: VecDeque::new(),
-            window_statuses: 4 * MIN_WINDOW_STATUSES,
-            last_decrease_ns: i64::MIN,
+            window_statuses: 4.0 * MIN_WINDOW_STATUSES,
+            last_decrease_ns: None,
+            base_round_trip_ns: i64::MAX,
         }
     }
 }
@@ -56,16 +61,27 @@ impl StatusRelay {
     pub fn take_message(&mut self, echo: Echo, now_ns: i64) -> Option<Vec<TimedStatus>> {
         let acknowledged_count = self.sent_times_ns.partition_point(|&sent_ns| sent_ns < echo.sent_ns);
         self.sent_times_ns.drain(..acknowledged_count);
-        if echo.queue_delay_ns <= MAX_QUEUE_DELAY_NS {
-            self.window_statuses += acknowledged_count.min(self.waiting_aircraft.len());
-        } else if echo.sent_ns > self.last_decrease_ns {
-            self.window_statuses = (self.window_statuses / 2).max(MIN_WINDOW_STATUSES);
-            self.last_decrease_ns = now_ns;
-        }
-        let free_count = self.window_statuses.saturating_sub(self.sent_times_ns.len());
+        self.adapt_window(echo, acknowledged_count, now_ns);
+        let free_count = (self.window_statuses as usize).saturating_sub(self.sent_times_ns.len());
         let status_count = free_count.min(self.waiting_aircraft.len()).min(MAX_MESSAGE_STATUSES);
         self.sent_times_ns.extend(std::iter::repeat_n(now_ns, status_count));
         let aircraft = self.waiting_aircraft.drain(..status_count);
         (status_count > 0).then(|| aircraft.filter_map(|aircraft| self.waiting_statuses.remove(&aircraft)).collect())
+    }
+
+    fn adapt_window(&mut self, echo: Echo, acknowledged_count: usize, now_ns: i64) {
+        self.base_round_trip_ns = self.base_round_trip_ns.min(echo.round_trip_ns);
+        if echo.round_trip_ns - self.base_round_trip_ns <= MAX_QUEUE_DELAY_NS {
+            let growth = if self.last_decrease_ns.is_some() { GROWTH_AFTER_DECREASE } else { 1.0 };
+            self.window_statuses += growth * acknowledged_count.min(self.waiting_aircraft.len()) as f64;
+        } else if self.window_statuses >= MIN_WINDOW_STATUSES + 1.0 {
+            if Some(echo.sent_ns) > self.last_decrease_ns {
+                self.window_statuses = (self.window_statuses / 2.0).max(MIN_WINDOW_STATUSES);
+                self.last_decrease_ns = Some(now_ns);
+            }
+        } else if Some(echo.sent_ns - echo.round_trip_ns) > self.last_decrease_ns {
+            // The queue has had a round trip to drain, so the delay has another cause, such as a longer route.
+            self.base_round_trip_ns = echo.round_trip_ns;
+        }
     }
 }

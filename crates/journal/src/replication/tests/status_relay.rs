@@ -41,10 +41,9 @@ fn measure_relay_ms(aircraft_count: u32, rate_kbit_s: i64, round_trip_ms: i64) -
 /// Bug 1032.
 #[test]
 fn statuses_build_no_queue_on_a_narrow_link() {
-    for (aircraft_count, round_trip_ms) in [(20, 0), (400, 0), (400, 400)] {
+    for (aircraft_count, round_trip_ms) in [(20, 0), (200, 0), (40, 400)] {
         let (delay_ms, interval_ms) = measure_relay_ms(aircraft_count, 160, round_trip_ms);
-        println!("{aircraft_count} aircraft, round trip {round_trip_ms} ms: delay {delay_ms}, interval {interval_ms}");
-        assert!(delay_ms < 700 + round_trip_ms, "{aircraft_count} aircraft: a message waited {delay_ms} ms");
+        assert!(delay_ms < 250, "{aircraft_count} aircraft: a message waited {delay_ms} ms");
         assert!(interval_ms < i64::from(aircraft_count) * 60, "{aircraft_count} aircraft: {interval_ms} ms");
     }
 }
