@@ -80,6 +80,8 @@ def test_other_gateway_follows_a_replacement(start_fleet: CreateFleet) -> None:
     run_change(fleet, "apply", "fleet.toml")
     for machine in fleet.replicas[:3]:
         wait_until(lambda machine=machine: f"replaced by one on {new.address}" in machine.read_log(), "it is announced")
+    # Bug 826: the new machine's latest attempt to connect may have been refused.
+    assert new.api.send_request("GET", "/gateways/0/v1/gateway").status == 200
     assert new.api.execute_command("drop", "release-cargo", aircraft=1)
     result = fleet.run_gerrow("transfer", "1", "--to-gateway=0", "--gateway", new.api.url)
     assert (result.returncode, "is the last of gateway 1" in result.stderr) == (2, True), result.stderr

@@ -1,4 +1,4 @@
-"""DUR-6: replicas that are far apart."""
+"""DUR-6: replicas that are far apart, or absent."""
 
 import pytest
 
@@ -31,3 +31,18 @@ def test_distant_replicas_elect_a_leader_and_fail_over(start_fleet: CreateFleet,
         followers = [machine for machine in fleet.replicas if machine is not leader]
         wait_for_service(followers, "after-kill")
         assert [command["id"] for command in followers[1].api.list_commands()] == ["after-kill", "before-kill"]
+
+
+def test_status_names_the_replica_for_which_two_empty_ones_wait(start_fleet: CreateFleet) -> None:
+    """Bug 812. The tokens are in the absent replica's journal."""
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=3, replica_count=3, is_routed=True))
+    *empty_machines, absent = fleet.replicas
+    for machine in fleet.replicas:
+        machine.kill()
+    for machine in empty_machines:
+        machine.erase_disk()
+        machine.start()
+    expected = f"are waiting for the replica on {absent.address}"
+    wait_until(lambda: expected in empty_machines[0].read_log(), "the replicas wait")
+    result = fleet.run_gerrow("status", "--gateway", empty_machines[0].api.url)
+    assert (result.returncode, expected in result.stderr) == (2, True), result.stderr
