@@ -16,6 +16,8 @@ With real processes on a heavily loaded machine, one run each, 20 aircraft that 
 
 **What failed.** The election's estimate of the round trip as the base: it rises by 40 ms a second, and so hid a standing queue of 1 s.
 
+**Cost.** A link that is both narrow and long is used badly: at 160 kbit/s and 400 ms, 40 simulated aircraft got a status every 6 to 8 s.
+
 **Limit.** The window does not cover Raft's own messages or the log. With flying aircraft on starved cores, the messages without statuses took about 70 kbit/s and the log 160 kbit/s, before headers. At 256 kbit/s that group lost its leader, also with the fix.
 
 **Tests.** `statuses_build_no_queue_on_a_narrow_link`, and `wide_link_carries_every_status`.

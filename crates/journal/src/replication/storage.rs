@@ -163,7 +163,7 @@ mod tests {
     use crate::inbox::create_inbox;
     use crate::open_connection;
     use crate::replication::ReplicaLink;
-    use crate::test_support::create_journal;
+    use crate::test_support::{HistoryGenerator, create_journal};
 
     /// Bug 1030. Another connection's lock stands for tables that take long to drop.
     #[test]
@@ -185,5 +185,19 @@ mod tests {
         storage.replace_journal(Download { source: 1, min_applied: Default::default(), may_have_diverged: false });
         source.set_nonblocking(true).unwrap();
         assert!(source.accept().is_err(), "the download started before the import");
+    }
+
+    /// Bug 1031.
+    #[test]
+    fn sealed_commands_of_a_copy_do_not_pass_through_the_write_ahead_log() {
+        let ((_source_directory, mut source, reader), (_directory, mut copy, _)) = (create_journal(), create_journal());
+        HistoryGenerator::new(0..8).append_segments(&mut source, 4, 5000);
+        let (sender, chunks) = mpsc::channel();
+        reader.export_journal(Vec::new(), |chunk| sender.send(chunk).is_ok()).unwrap();
+        copy.import_snapshot(|| Ok(chunks.try_recv()?)).unwrap();
+        let files = std::fs::read_dir(get_segment_directory(&copy.get_path())).unwrap();
+        let segment_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+        let log_bytes = copy.get_path().with_extension("sqlite-wal").metadata().unwrap().len();
+        assert!(log_bytes < segment_bytes / 4, "the log has {log_bytes} bytes, and the segments {segment_bytes}");
     }
 }

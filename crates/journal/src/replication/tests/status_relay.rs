@@ -44,7 +44,9 @@ fn statuses_build_no_queue_on_a_narrow_link() {
     for (aircraft_count, round_trip_ms) in [(20, 0), (200, 0), (40, 400)] {
         let (delay_ms, interval_ms) = measure_relay_ms(aircraft_count, 160, round_trip_ms);
         assert!(delay_ms < 250, "{aircraft_count} aircraft: a message waited {delay_ms} ms");
-        assert!(interval_ms < i64::from(aircraft_count) * 60, "{aircraft_count} aircraft: {interval_ms} ms");
+        // The smallest window has two statuses. Each occupies the link for 30 ms, and their echo waits for two ticks.
+        let max_interval_ms = i64::from(aircraft_count) / 2 * (round_trip_ms + 150) + 400;
+        assert!(interval_ms < max_interval_ms, "{aircraft_count} aircraft: {interval_ms} ms");
     }
 }
 
