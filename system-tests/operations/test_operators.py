@@ -250,3 +250,18 @@ def test_upgrade_of_different_lists_gives_nobody_another_gateway(
     assert list_statuses(fleet.replicas, own_tokens[1]) == [200] * 2 * count
     run_token(fleet, "revoke", "local")
     assert {status for token in own_tokens for status in list_statuses(fleet.replicas, token)} == {401}
+
+
+def test_operators_outlast_a_crash_after_the_migration(start_fleet: CreateFleet, binary: Path) -> None:
+    """Bug 910."""
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=1, has_tokens=True), get_release("b92710e"))
+    [machine] = fleet.replicas
+    fleet.stop_machines()
+    fleet.binary = binary
+    fleet.start_machines()
+    directory = machine.get_data_directory("gateway")
+    wait_until((directory / "journal.sqlite.version-4").exists, "the journal is migrated", 30, 0.0005)
+    machine.kill()
+    machine.start()
+    assert list_statuses([machine], fleet.token) == [200]
+    assert not (directory / "token-import-due").exists()

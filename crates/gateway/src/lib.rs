@@ -87,8 +87,9 @@ pub fn run_gateway<N: UplinkNode + Send>(
     let share_links = |links: &Vec<ReplicaLink>| Vec::from_iter(links.iter().cloned().map(CurrentLink::from));
     let gateways = Vec::from_iter(config.gateways.iter().map(share_links));
     let replicas = gateways[config.member.gateway_index].clone();
-    let (is_replicated, is_upgrade) =
-        (replicas.len() > 1, journal::is_upgrade_due(&directory).with_context(describe_failure)?);
+    let is_replicated = replicas.len() > 1;
+    let is_upgrade = !is_replicated
+        && fleet_record::mark_import_as_due(&directory, &config.access.token_file).with_context(describe_failure)?;
     let (mut writer, verification_results) =
         journal::open_for_gateway(&directory, is_replicated, &config.stop_requested).with_context(describe_failure)?;
     if let Some(Err(error)) = config.fleet_id.map(|id| writer.set_fleet_id(id)) {

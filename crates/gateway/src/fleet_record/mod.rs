@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 pub use self::store::RecordStore;
-pub use self::upgrade::Upgrade;
+pub use self::upgrade::{Upgrade, mark_import_as_due};
 use crate::operators::{OperatorList, TokenHash};
 
 /// The default value stands for no record.

@@ -17,6 +17,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::shared_refresh::SharedRefresh;
+use super::upgrade::remove_import_marker;
 use super::{FleetRecord, Upgrade};
 use crate::Gateway;
 use crate::operators::{OperatorEntry, TokenHash};
@@ -175,7 +176,9 @@ impl RecordStore {
     /// Performs `upgrade`, and then keeps the record and its copies equal until the process ends.
     pub async fn synchronize_record(self: Arc<Self>, upgrade: Upgrade) {
         // Every request reports why the journal is unavailable, so these failures are not logged.
-        while upgrade.import_operators(&self).await.is_err() {
+        while upgrade.import_operators(&self).await.is_err()
+            || remove_import_marker(self.gateway.get_data_directory()).is_err()
+        {
             sleep(SYNCHRONIZATION_INTERVAL / 20).await;
         }
         tokio::spawn(self.clone().serve_exchanges());

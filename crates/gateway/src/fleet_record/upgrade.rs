@@ -1,22 +1,47 @@
 //! Brings the operators of an earlier release into the fleet record.
 //!
 //! A token file names no fleet and no gateway, so it grants rights only where it is certain to have been in use: at a
-//! single gateway, in the start that migrates the journal. Replicas kept their merged list in the journal. Either list
-//! is valid only for its gateway's aircraft. A file's revocations always count.
+//! single gateway, from the start that migrates the journal until the import. Replicas kept their merged list in the
+//! journal. Either list is valid only for its gateway's aircraft. A file's revocations always count.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use gerrow_api::ApiError;
-use gerrow_journal::MERGED_TOKENS_KEY;
+use gerrow_journal::{MERGED_TOKENS_KEY, is_upgrade_due};
 use gerrow_runtime::files::ignore_absence;
 use gerrow_runtime::print_warning;
 
 use super::{FleetRecord, RecordStore};
 use crate::operators::{OperatorList, TokenHash};
+
+/// An empty file, which exists from before the journal's migration until the token file's import. No token is checked, and
+/// so none is revoked, while it exists.
+const IMPORT_MARKER_NAME: &str = "token-import-due";
+
+/// Returns whether `token_file` is to be imported, by this start or after a crash by a later one. Call it before the migration.
+pub fn mark_import_as_due(data_directory: &Path, token_file: &Path) -> Result<bool> {
+    let marker_path = data_directory.join(IMPORT_MARKER_NAME);
+    if token_file.exists() && is_upgrade_due(data_directory)? {
+        File::create(&marker_path)?;
+        File::open(data_directory)?.sync_all()?;
+    }
+    Ok(marker_path.try_exists()?)
+}
+
+pub(super) fn remove_import_marker(data_directory: &Path) -> io::Result<()> {
+    let marker_path = data_directory.join(IMPORT_MARKER_NAME);
+    if marker_path.try_exists()? {
+        fs::remove_file(marker_path)?;
+        File::open(data_directory)?.sync_all()?;
+    }
+    Ok(())
+}
 
 pub enum Upgrade {
     /// No earlier release has required tokens here.
@@ -29,7 +54,7 @@ pub enum Upgrade {
 }
 
 impl Upgrade {
-    /// `merged` is the journal's list, and `is_migrated` says that this start has migrated the journal.
+    /// `merged` is the journal's list, and `is_migrated` is the result of [`mark_import_as_due`].
     pub fn read_sources(
         token_file: &Path,
         merged: Option<OperatorList>,

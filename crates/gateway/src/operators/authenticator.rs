@@ -35,7 +35,7 @@ pub struct Authenticator {
 
 impl Authenticator {
     /// Starts the tasks that keep the record current and answer `gerrow token`, on the current Tokio runtime.
-    /// `is_migrated` says that this start has migrated the journal in `data_directory`.
+    /// `is_migrated` says that the journal in `data_directory` is migrated, and its token file is not yet imported.
     pub fn start_tasks(
         gateway: Gateway,
         config: &AccessConfig,
