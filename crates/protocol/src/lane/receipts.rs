@@ -4,7 +4,7 @@
 //! expiry, and on a parent whose setpoints are all older. The surface lists those that have moved it.
 
 use gerrow_law::surface::{Execution, MAX_EXECUTION_COUNT, SurfaceReport};
-use gerrow_record::{Event, Frame, Note, Process};
+use gerrow_record::{Event, Frame, Note, Process, Sequence};
 
 use super::Lane;
 use crate::context::Context;
@@ -38,6 +38,19 @@ impl Receipts {
 }
 
 impl Lane {
+    /// P2: the surface lists only the setpoints in the `recent` of the record that moves it, and any record of an epoch can be
+    /// its first output. Returns whether `record` drops one from `recent` before that output. Without such a child, the lock
+    /// expires, and the gateway signs the setpoint for the next epoch.
+    pub(super) fn would_hide_execution(&self, record: &FrameRecord) -> bool {
+        let last_output = self.link.get_report().and_then(|report| report.summary);
+        let last_sequence = last_output.map(|summary| summary.history.get_last_sequence()).unwrap_or_default();
+        let is_dropped =
+            |sequence: &Sequence| *sequence > last_sequence && !record.setpoint_history.recent.contains(sequence);
+        let parent = self.agreement.get_lock().get_record().filter(|parent| parent.epoch == record.epoch);
+        last_output.is_none_or(|summary| summary.epoch < record.epoch)
+            && parent.is_some_and(|parent| parent.setpoint_history.recent.iter().any(is_dropped))
+    }
+
     /// Any report proves an execution or an eviction. Only one that is newer than the inquiry proves that there was no
     /// execution, since the command may name an epoch that is newer than the lane knows.
     pub(super) fn handle_inquiry(&mut self, command: SignedCommand, is_invalidation: bool, context: &mut Context) {

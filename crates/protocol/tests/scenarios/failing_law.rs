@@ -293,3 +293,31 @@ fn p2_one_channel_cannot_have_a_setpoint_refused() {
     aircraft.clear_filters();
     aircraft.wait_for_state("climb", CommandState::Executed, 50);
 }
+
+/// Bug 1001. The lanes choose a reset with the correction, and the surface gets none of their first actuations.
+#[test]
+fn p2_corrections_have_true_outcomes_although_the_surface_misses_their_records() {
+    for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
+        for (headings_deg, loss_frames) in [(&[100.0][..], 20), (&[100.0], 7), (&[100.0, 110.0], 7), (&[100.0], 3)] {
+            let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw(0)));
+            // The law fails with the previous heading too, so no rollback executes.
+            execute_setpoint(&mut aircraft, "previous", reference::SET_HEADING, 215.0);
+            execute_setpoint(&mut aircraft, "bad", reference::SET_HEADING, 210.0);
+            assert!(aircraft.run_frames(300) >= 250);
+            topology.get_lanes().iter().skip(2).for_each(|&lane| aircraft.kill_process(lane));
+            aircraft.disconnected_lane = Some(Process::LANES[0]);
+            for &heading_deg in headings_deg {
+                aircraft.submit_command(&heading_deg.to_string(), reference::SET_HEADING, Some(heading_deg), 10_000);
+            }
+            aircraft.wait_until(300, |aircraft| aircraft.get_applied_setpoints().heading_deg < 200.0);
+            aircraft.run_frames(loss_frames);
+            aircraft.disconnected_lane = None;
+            aircraft.run_frames(700);
+            assert_eq!(Some(&aircraft.get_applied_setpoints().heading_deg), headings_deg.last());
+            for heading_deg in headings_deg {
+                let state = aircraft.history.get_state(&heading_deg.to_string());
+                assert_eq!(state, Some(CommandState::Executed), "{topology:?}, loss_frames {loss_frames}");
+            }
+        }
+    }
+}
