@@ -165,6 +165,15 @@ impl VerifiedConfiguration {
     pub fn derive_onboard_ring(&self, process: Process, host_key: &SecretKey, base_ring: Option<&KeyRing>) -> KeyRing {
         let has_base_keys = self.get_slot(process).slot_version == 0 && self.key_epoch == 0;
         let mut update = self.derive_update(process, |_| host_key);
+        if base_ring.is_none() {
+            // A controller and its relay authenticate each other with this key, and each gets a ring of its own.
+            let own_key = host_key.derive_shared_key(host_key.get_public_key(), ("own", self.aircraft, process));
+            update.mac_keys[process.get_index()] = Some(truncate_key(own_key));
+            update
+                .alternate_mac_keys
+                .iter_mut()
+                .for_each(|keys| keys[process.get_index()] = Some(truncate_key(own_key)));
+        }
         let encrypted = self.body.encrypted_signing_keys.iter().find(|(owner, _)| *owner == process && !has_base_keys);
         update.signing_key = encrypted.map(|&(_, text)| {
             (usize::from(self.key_epoch) + 1, apply_pad((host_key, self.body.gateway_keys[0]), self, process, text))

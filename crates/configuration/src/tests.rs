@@ -203,3 +203,15 @@ fn only_a_certified_host_downloads_a_release_and_only_with_the_expected_hash() {
     assert_eq!(download_release(address, &impostor, hash), None);
     assert_eq!(download_release(address, &HostCredentials::derive_from(b"other", 3, "fc3"), hash), None);
 }
+
+/// Bug 934. The supervisor derives the ring once for a controller, and again for its relay.
+#[test]
+fn moved_process_has_one_own_key_that_no_other_host_derives() {
+    let process = Process::CONTROLLERS[1];
+    let [first, second, other] = [20, 20, 21].map(|host_index| {
+        let mut configuration = Configuration { version: 2, ..create_configuration() };
+        configuration.move_slot(process, &derive_host(host_index).identity, 0).unwrap();
+        derive_ring(&configuration, process)
+    });
+    assert!(have_shared_key(&first, &second) && !have_shared_key(&first, &other));
+}
