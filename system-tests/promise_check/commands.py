@@ -240,7 +240,8 @@ def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator
     if len(stopped_processes.intersection(CHANNELS)) >= 2 and flight.has_good_links and not has_gateway_fault:
         states = [observation.state for observation in command.observations]
         # A refusal is `unknown` until the aircraft has stored it, and a gap rejects a typed ID.
-        is_announced = any((observation.reason or "").startswith("not sent") for observation in command.observations)
+        reasons = [observation.reason or "" for observation in command.observations]
+        is_announced = any(reason.startswith(("not sent", "refusal pending")) for reason in reasons)
         is_unsent = (is_announced or not states) and not flight.by_id["signed", command.id]
         if "refused" not in states and not is_unsent:
             yield flight.report_violation("P5.refusal", f"{command.id} went through {states} with two channels stopped")

@@ -1,6 +1,8 @@
 //! What any replica can ask of the leader, and the leader's replies.
 
-use gerrow_api::{Command, CommandKeys};
+use std::time::Duration;
+
+use gerrow_api::{ApiError, Command, CommandKeys};
 use gerrow_law::{SettingValues, TableContent};
 use gerrow_mavlink::{LeaderRequest, LeaderResponse};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Process};
@@ -51,9 +53,26 @@ pub struct SubmitRequest {
     pub operator: String,
     pub slot_policy: SlotPolicy,
     pub interface: Interface,
+    pub batch_order: BatchOrder,
+}
+
+/// What the other commands of its batch and aircraft mean for a submission.
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+pub struct BatchOrder {
+    /// The earlier ones whose submissions are still unanswered. It is accepted only after all of them.
+    pub predecessor_ids: Vec<CommandId>,
+    /// The last later one that replaces it, and has the same issue time. If that is stored, this request is a late retry.
+    pub replacement_id: Option<CommandId>,
+    /// The chain of a later protective one, and how long this request may still delay that by a hold.
+    pub protective_waiter: Option<(Target, Duration)>,
 }
 
 impl SubmitRequest {
+    /// Returns the reply to a request of whose [`BatchOrder::predecessor_ids`] one is not accepted. The caller submits it again later.
+    pub fn describe_missing_predecessor() -> ApiError {
+        ApiError::Unavailable("nothing was stored: an earlier command of its batch has not been accepted".into())
+    }
+
     pub fn get_target(&self) -> Target {
         Target { aircraft: self.aircraft, actuator: self.spec.action.get_actuator() }
     }

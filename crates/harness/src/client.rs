@@ -148,6 +148,7 @@ impl Client {
             operator: OPERATOR.into(),
             slot_policy: SlotPolicy::Wait,
             interface: Interface::Http,
+            batch_order: Default::default(),
         };
         self.unanswered.push(attempt);
         Some((RequestId(Some(request.spec.id.clone())), Operation::Submit(request), event))

@@ -71,7 +71,7 @@ impl Uplink {
                 && !open.record.state.is_final()
                 && (!open.is_rejected() || open.needs_inquiry())
         };
-        let open_commands = self.queue.range(..end_index).chain(self.unresolved.commands.values()).filter(may_execute);
+        let open_commands = self.queue.range(..end_index).chain(self.unresolved.iter_unclosed()).filter(may_execute);
         let displaced = action.get_setpoint_index().and_then(|index| self.setpoints.find_displaced(index));
         let records = open_commands.map(|open| &open.record).chain(displaced);
         records.map(|record| record.spec.value).chain(current)

@@ -55,6 +55,7 @@ use round_trip::RoundTripMeter;
 use sequences::SequenceAllocator;
 pub use sequences::estimate_signing_time_ns;
 use setpoints::LatestSetpoints;
+pub use setpoints::is_replacement;
 use staging::Staging;
 use stalls::StallEvidence;
 
@@ -118,8 +119,9 @@ impl Uplink {
         let chains = Process::ACTUATORS.map(|actuator| Chain::new(actuator, &journal));
         let last_sequence = chains.iter().map(Chain::get_head_sequence).max().unwrap_or_default();
         let has_waited = chains.iter().any(Chain::has_read_mark);
+        let topology = config.keys.get_topology();
         let mut uplink = Self {
-            monitor: Monitor::new(config.keys.get_topology(), config.boot, &config.tuning),
+            monitor: Monitor::new(topology, config.boot, &config.tuning),
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
             tuning: config.tuning,
             round_trip: RoundTripMeter::default(),
@@ -142,7 +144,7 @@ impl Uplink {
             unresolved: UnresolvedCommands::default(),
             paths: Default::default(),
             signed_counts: [0; 4],
-            stall: StallEvidence::new(u64::from_le_bytes(config.boot.0) ^ 1 << 63),
+            stall: StallEvidence::new(topology, u64::from_le_bytes(config.boot.0) ^ 1 << 63),
             sequences: SequenceAllocator::new(last_sequence, config.boot),
             setpoints: LatestSetpoints::default(),
             envelope: journal.envelope,
@@ -344,13 +346,13 @@ impl Node for Uplink {
             }
             (role @ (Role::Surfaces | Role::DiscreteActuator), Message::MarkReply { nonce, mark, unproven_memory }) => {
                 let actuator = if role == Role::Surfaces { Process::SURFACES } else { sender };
-                self.stall.add_answer(actuator, nonce);
+                self.stall.add_answer(sender, nonce);
                 let chain = &mut self.chains[get_chain_index(actuator)];
                 if chain.handle_mark(nonce, mark, unproven_memory) {
                     if !chain.has_read_mark() {
                         self.recovery.note_progress(now_ns);
                     }
-                    self.wake_unresolved(actuator);
+                    self.unresolved.wake_commands();
                 }
             }
             (Role::Controller(_), Message::RecordsHeld(marks)) => self.handle_held_records(sender, &marks),

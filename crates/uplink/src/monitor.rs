@@ -239,8 +239,14 @@ impl Monitor {
     /// Returns the report with the surface's newest word, of a lane that is flying or else of any. A lane that is cut off
     /// believes in a safe state that the surface is not in.
     pub fn select_lane_report(&self, now_ns: i64) -> Option<&LaneReport> {
-        let reports = self.topology.get_lanes().iter().filter_map(|&lane| self.get_lane_report(lane, now_ns));
-        let get_rank = |&(report, received_ns): &(&LaneReport, i64)| {
+        self.select_lane(now_ns).map(|(_, report)| report)
+    }
+
+    /// Like [`Self::select_lane_report`], with the report's sender.
+    fn select_lane(&self, now_ns: i64) -> Option<(Process, &LaneReport)> {
+        let lanes = self.topology.get_lanes().iter();
+        let reports = lanes.filter_map(|&lane| Some((lane, self.get_lane_report(lane, now_ns)?)));
+        let get_rank = |&(_, (report, received_ns)): &(Process, (&LaneReport, i64))| {
             let is_flying = !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS;
             (
                 report.has_flown(),
@@ -250,7 +256,7 @@ impl Monitor {
                 received_ns,
             )
         };
-        reports.max_by_key(get_rank).map(|(report, _)| report)
+        reports.max_by_key(get_rank).map(|(lane, (report, _))| (lane, report))
     }
 
     /// Returns whether `observer` reports `subject` as silent, over `delay_ns` after the resumption of `subject`.
@@ -385,7 +391,7 @@ impl Uplink {
         let mut time = self.time.clone();
         time.advance_to(now_ns);
         let (monitor, now_ns, gaps) = (&self.monitor, time.get_now_ns(), Vec::from_iter(self.iter_gaps()));
-        let (surfaces, uptime_ns) = (monitor.select_lane_report(now_ns), now_ns - self.started_ns);
+        let ((reporting_lane, surfaces), uptime_ns) = (monitor.select_lane(now_ns).unzip(), now_ns - self.started_ns);
         let (onboard, is_heard) = (monitor.topology.iter_onboard(), |process| self.get_heartbeat(process).is_some());
         // `flying` tells a client that it can submit, so it waits for the catch-up that follows the gateway's start.
         let is_caught_up = gaps.iter().all(|gap| {
@@ -425,6 +431,7 @@ impl Uplink {
             max_round_trip_ns,
             processes: onboard.clone().map(|process| self.get_process_status(process, surfaces, now_ns)).collect(),
             surfaces: surfaces.cloned(),
+            reporting_lane,
             missed_frames: monitor.missed_frames,
             lateness_samples: std::array::from_fn(|index| {
                 LatenessSample::from_heartbeat(index, self.get_heartbeat(Process::LANES[index])?)

@@ -329,9 +329,10 @@ impl OpenCommand {
             Some(_) => {
                 format!("its actuator has not said whether it executed; the gateway stopped sending it: {cause}")
             }
-            None => {
-                format!("not sent: {cause}; it will be refused once the aircraft confirms that its ID never executed")
-            }
+            // P2: `not sent` promises that no retry executes, and a restore can still lose this rejection.
+            None => format!(
+                "refusal pending: {cause}; it will be refused once the aircraft confirms that its ID never executed"
+            ),
         };
         self.record.bound_frame = None;
         self.set_state(CommandState::Unknown, Some(missing_proof));

@@ -3,11 +3,14 @@
 //! An execution needs only its receipt. `refused` and `lost` need a [verdict](crate::verdicts).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 
-use gerrow_record::{CommandId, Process};
+use gerrow_law::driver::Mark;
+use gerrow_record::CommandId;
 
 use crate::open_command::OpenCommand;
 use crate::phase::{CommandPhase, Timer};
+use crate::verdicts::VerdictPhase;
 use crate::{Uplink, send_message};
 use gerrow_protocol::MILLISECOND_NS;
 use gerrow_protocol::message::{ChainEntry, Command, LogEntry, Outcome, SignedCommand};
@@ -18,6 +21,8 @@ const INQUIRY_INTERVAL_NS: i64 = 5 * MILLISECOND_NS;
 const MIN_PROOF_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
 /// The receipt, an earlier request for the mark, the closure and the copies take one each, and the fifth covers jitter.
 const PROOF_ROUND_TRIPS: i64 = 5;
+/// The most unresolved commands that one call wakes or advances. Their number has no bound, and other aircraft wait for the call.
+const MAX_COMMANDS_PER_CALL: usize = 256;
 
 /// The commands that can't execute any more and whose outcome is not proven. They hold up no other.
 #[derive(Clone, Debug, Default, Hash)]
@@ -27,6 +32,12 @@ pub struct UnresolvedCommands {
     pub timers: BTreeSet<(i64, CommandId)>,
     /// Includes each signed command for which its actuator has not answered. Lost outcomes accumulate, so no poll reads all.
     unanswered_ids: BTreeSet<CommandId>,
+    /// Includes each signed command that is not invalidated, and so may have executed.
+    unclosed_ids: BTreeSet<CommandId>,
+    /// The command of each verdict that waits for the controllers.
+    pub verdict_ids: BTreeMap<Mark, CommandId>,
+    /// The last command that [`Self::wake_commands`] has reached in a backlog.
+    last_woken_id: Option<CommandId>,
     inquiries: DueInquiries,
     next_inquiry_ns: Option<i64>,
 }
@@ -40,6 +51,26 @@ impl UnresolvedCommands {
     /// Call it after a change of any number of commands.
     pub fn invalidate_index(&mut self) {
         self.unanswered_ids.extend(self.commands.keys().cloned());
+        self.unclosed_ids.extend(self.commands.keys().cloned());
+    }
+
+    /// Yields at least the commands that may have executed.
+    pub fn iter_unclosed(&self) -> impl Iterator<Item = &OpenCommand> + Clone {
+        self.unclosed_ids.iter().filter_map(|id| self.commands.get(id))
+    }
+
+    /// Has the next poll look at the commands, since a chain or a controller has changed. Of a backlog, each call wakes the
+    /// next [`MAX_COMMANDS_PER_CALL`], and each command that ends wakes another. So the controllers pace its commits.
+    pub fn wake_commands(&mut self) {
+        self.wake_next_commands(MAX_COMMANDS_PER_CALL);
+    }
+
+    fn wake_next_commands(&mut self, max_count: usize) {
+        let start = self.last_woken_id.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let ids = self.commands.range((start, Bound::Unbounded)).chain(&self.commands).map(|(id, _)| id);
+        let ids = ids.take(max_count.min(self.commands.len()));
+        self.timers.extend(ids.clone().map(|id| (i64::MIN, id.clone())));
+        self.last_woken_id = ids.last().filter(|_| self.commands.len() > max_count).cloned();
     }
 }
 
@@ -75,13 +106,8 @@ impl Uplink {
     pub(crate) fn insert_unresolved(&mut self, open: OpenCommand) {
         self.unresolved.timers.insert((self.time.get_now_ns(), open.get_id().clone()));
         self.unresolved.unanswered_ids.insert(open.get_id().clone());
+        self.unresolved.unclosed_ids.insert(open.get_id().clone());
         self.unresolved.commands.insert(open.get_id().clone(), open);
-    }
-
-    /// Has the next poll look at the unresolved commands of `actuator`, whose chain has changed.
-    pub(crate) fn wake_unresolved(&mut self, actuator: Process) {
-        let commands = self.unresolved.commands.values().filter(|open| open.get_actuator() == actuator);
-        self.unresolved.timers.extend(commands.map(|open| (i64::MIN, open.get_id().clone())));
     }
 
     pub(crate) fn get_open(&self, id: &CommandId) -> Option<&OpenCommand> {
@@ -93,6 +119,7 @@ impl Uplink {
         if let Some(open) = self.unresolved.commands.get_mut(id) {
             self.unresolved.timers.insert((i64::MIN, id.clone()));
             self.unresolved.unanswered_ids.insert(id.clone());
+            self.unresolved.unclosed_ids.insert(id.clone());
             return Some(open);
         }
         self.queue.iter_mut().find(|open| open.get_id() == id)
@@ -170,15 +197,26 @@ impl Uplink {
     pub(crate) fn poll_unresolved(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
         let UnresolvedCommands { commands, unanswered_ids, .. } = &mut self.unresolved;
         unanswered_ids.retain(|id| commands.get(id).is_some_and(|open| open.phase == CommandPhase::Sent));
-        while self.unresolved.timers.first().is_some_and(|&(due_ns, _)| due_ns <= now_ns) {
+        for _ in 0..MAX_COMMANDS_PER_CALL {
+            if self.unresolved.timers.first().is_none_or(|&(due_ns, _)| due_ns > now_ns) {
+                break;
+            }
             let (_, id) = self.unresolved.timers.pop_first()?;
+            self.unresolved.unclosed_ids.remove(&id);
             let Some(mut open) = self.unresolved.commands.remove(&id) else { continue };
             self.advance_verdict(&mut open, outbox);
             let proof_deadline_ns = open.check_proof_timeout(self.compute_proof_timeout_ns(), self.tuning, now_ns);
             open.journal_changes(outbox);
             if open.record.state.is_final() {
+                if let VerdictPhase::Copying { record, .. } = &open.verdict {
+                    self.unresolved.verdict_ids.remove(&record.compute_mark());
+                }
+                if self.unresolved.last_woken_id.is_some() {
+                    self.unresolved.wake_next_commands(1);
+                }
                 continue;
             }
+            self.unresolved.unclosed_ids.extend(open.needs_inquiry().then(|| id.clone()));
             let needs_send = open.needs_inquiry() || self.needs_copy(&open);
             if needs_send && open.backoff.next_send_ns <= Some(now_ns) {
                 open.backoff.next_send_ns = Some(i64::MAX);

@@ -23,7 +23,7 @@ impl Uplink {
     pub(crate) fn has_free_slot(&self, actuator: Process) -> bool {
         let occupants = self.queue.iter().filter(|open| !open.is_rejected() || open.record.cancel_requested);
         let own_count = occupants.clone().filter(|open| open.get_actuator() == actuator).count();
-        occupants.count() < MAX_OPEN_COMMANDS || actuator != Process::SURFACES && own_count < RESERVED_COMMAND_SLOTS
+        occupants.count() < MAX_OPEN_COMMANDS || own_count < RESERVED_COMMAND_SLOTS
     }
 
     /// Returns how many commands at the front of the queue may be signed. Each costs signatures and commits for as long as

@@ -18,7 +18,7 @@ pub const MAX_ISSUE_LEAD_MS: u64 = 1000;
 
 /// The queue length up to which any command is accepted. P3's order makes a protective command wait a frame for each.
 pub const MAX_OPEN_COMMANDS: usize = gerrow_protocol::message::MAX_IN_FLIGHT_COMMANDS;
-/// How many open commands each non-repeatable action may have even in a full queue.
+/// How many open commands each actuator may have even in a full queue. A dead one is passed only for an accepted command.
 pub const RESERVED_COMMAND_SLOTS: usize = 4;
 
 /// Why a submission was not accepted. Nothing about it is stored.
@@ -226,6 +226,8 @@ pub struct AircraftStatus {
     /// One for each onboard process, by process index.
     pub processes: Vec<ProcessStatus>,
     pub surfaces: Option<LaneReport>,
+    /// The lane that sent `surfaces`.
+    pub reporting_lane: Option<Process>,
     /// The latest reading that a lane has reported. It stays while the aircraft is unreachable.
     pub missed_frames: Option<MissedFrames>,
     /// The latest of each lane.

@@ -70,7 +70,7 @@ impl Uplink {
         let report = self.monitor.get_heartbeat(Process::CONTROLLERS[controller]).map(|heartbeat| &heartbeat.report);
         let Some(&RoleReport::Controller { head_sequences, lacks_parents, .. }) = report else { return };
         // A verdict may be waiting for this controller.
-        Process::ACTUATORS.into_iter().for_each(|actuator| self.wake_unresolved(actuator));
+        self.unresolved.wake_commands();
         if has_returned {
             self.refills.catch_ups[controller] = self.create_catch_up();
         }

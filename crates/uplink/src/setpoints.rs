@@ -88,7 +88,7 @@ impl LatestSetpoints {
 }
 
 /// Returns whether a command of the action `earlier` must not execute after a later one of the action `later`.
-fn is_replacement(later: CommandAction, earlier: CommandAction) -> bool {
+pub fn is_replacement(later: CommandAction, earlier: CommandAction) -> bool {
     later == earlier && later.is_repeatable() || later.supersedes(earlier)
 }
 
@@ -145,7 +145,7 @@ impl Uplink {
                 && !open.is_inquiry_slow()
                 && open.record.get_original_sequence() > reverted.get_original_sequence()
         };
-        self.find_gap(Process::SURFACES).is_some() || self.unresolved.commands.values().any(is_successor)
+        self.find_gap(Process::SURFACES).is_some() || self.unresolved.iter_unclosed().any(is_successor)
     }
 
     /// Repeats each acknowledged setpoint that the surface has lost with its memory, or whose rows the computers have lost.

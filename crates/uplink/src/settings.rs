@@ -30,7 +30,7 @@ impl Uplink {
     }
 
     fn resolve_tables(&self, words: SettingWords, record: Option<&CommandRecord>) -> SettingValues {
-        let open_commands = self.queue.iter().chain(self.unresolved.commands.values()).map(|open| &open.record);
+        let open_commands = self.queue.iter().chain(self.unresolved.iter_unclosed()).map(|open| &open.record);
         let records = record.into_iter().chain(self.setpoints.executed.iter().flatten()).chain(open_commands);
         let tables = records.flat_map(|record| &record.table);
         SettingValues::new(words, |digest| tables.clone().find(|table| table.get_digest() == digest))

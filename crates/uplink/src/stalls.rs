@@ -11,7 +11,7 @@
 use gerrow_protocol::message::{Message, get_chain_index};
 use gerrow_protocol::node::Outbox;
 use gerrow_protocol::{EXECUTION_WINDOW_FRAMES, RELEASE_DELAY_FRAMES};
-use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Sequence};
+use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Sequence, Topology};
 
 use crate::latency::Backoff;
 use crate::open_command::OpenCommand;
@@ -33,27 +33,29 @@ struct DeviceReads {
     sent_count: u64,
     /// Counts the reads up to the latest that any device has answered.
     answered_count: u64,
-    /// For each of `Process::ACTUATORS`, counts the reads up to the latest that it has answered or was not sent.
-    settled_counts: [u64; 4],
+    /// For each actuator's process, counts the reads up to the latest that it has answered or was not sent.
+    settled_counts: [u64; Process::PEER_COUNT],
 }
 
 #[derive(Clone, Debug, Hash)]
 pub struct StallEvidence {
+    topology: Topology,
     /// Of the first command of the queue.
     sequence: Option<Sequence>,
     /// The channels that have reported its receipt as overdue. The gateway stands for a change of its device's memory.
     reporters: ProcessSet,
-    /// The actuators whose devices have answered since it became the first.
-    answering_actuators: ProcessSet,
+    /// The actuators' processes that have answered for their devices since it became the first.
+    answering_processes: ProcessSet,
     reads: DeviceReads,
 }
 
 impl StallEvidence {
     /// No other request may have a nonce near `first_nonce`.
-    pub fn new(first_nonce: u64) -> Self {
+    pub fn new(topology: Topology, first_nonce: u64) -> Self {
         let (receivers, backoff, settled_counts) = Default::default();
         let reads = DeviceReads { first_nonce, receivers, backoff, sent_count: 0, answered_count: 0, settled_counts };
-        Self { sequence: None, reporters: ProcessSet::default(), answering_actuators: ProcessSet::default(), reads }
+        let (reporters, answering_processes) = Default::default();
+        Self { topology, sequence: None, reporters, answering_processes, reads }
     }
 
     pub fn add_report(&mut self, reporter: Process, sequence: Sequence) {
@@ -62,11 +64,11 @@ impl StallEvidence {
         }
     }
 
-    pub fn add_answer(&mut self, actuator: Process, nonce: u64) {
-        self.answering_actuators.insert_process(actuator);
+    pub fn add_answer(&mut self, sender: Process, nonce: u64) {
+        self.answering_processes.insert_process(sender);
         let (index, reads) = (nonce.wrapping_sub(self.reads.first_nonce), &mut self.reads);
         if index < reads.sent_count {
-            for count in [&mut reads.answered_count, &mut reads.settled_counts[get_chain_index(actuator)]] {
+            for count in [&mut reads.answered_count, &mut reads.settled_counts[sender.get_index()]] {
                 *count = (*count).max(index + 1);
             }
         }
@@ -77,8 +79,20 @@ impl StallEvidence {
         self.reporters.has_any(Process::GATEWAY) || self.reporters.count_members() >= 2
     }
 
+    /// One lane of three reads the surface's mark, but can't execute a setpoint.
+    fn has_majority(&self, actuator: Process, predicate: impl Fn(&Process) -> bool) -> bool {
+        let processes = self.topology.iter_actuator_processes(actuator);
+        2 * processes.clone().filter(predicate).count() > processes.count()
+    }
+
+    fn has_answered(&self, actuator: Process) -> bool {
+        self.has_majority(actuator, |&process| self.answering_processes.has_any(process))
+    }
+
     fn is_unresponsive(&self, actuator: Process) -> bool {
-        self.reads.answered_count >= self.reads.settled_counts[get_chain_index(actuator)] + UNRESPONSIVE_READ_COUNT
+        self.has_majority(actuator, |process| {
+            self.reads.answered_count >= self.reads.settled_counts[process.get_index()] + UNRESPONSIVE_READ_COUNT
+        })
     }
 }
 
@@ -95,7 +109,7 @@ impl Uplink {
     pub(crate) fn find_last_waiter(&self) -> Option<usize> {
         let first = self.queue.front().filter(|first| first.get_sent_sequence() == self.stall.sequence)?;
         let is_waiter = |open: &OpenCommand| {
-            let has_answered = self.stall.answering_actuators.has_any(open.get_actuator());
+            let has_answered = self.stall.has_answered(open.get_actuator());
             open.get_actuator() != first.get_actuator()
                 && !open.is_rejected()
                 && (has_answered || open.is_protected() && self.is_near_deadline(open))
@@ -137,10 +151,13 @@ impl Uplink {
         // The end of the handover from each earlier command that sends no receipt, and the last command that sends one.
         let (mut handover_end, mut previous): (_, Option<(Process, Frame)>) = (Frame(0), None);
         let mut has_changed = false;
-        for open in self.queue.range_mut(..end_index) {
+        for (index, open) in self.queue.range_mut(..waiter_index).enumerate() {
             let actuator = open.get_actuator();
-            let is_answering = self.stall.answering_actuators.has_any(actuator) && open.get_sent().is_some();
-            match (is_suspected(actuator), protective_index) {
+            let is_answering = self.stall.has_answered(actuator) && open.get_sent().is_some();
+            // A protective command keeps its deadline, so no turn behind it has a known end.
+            match (is_suspected(actuator), protective_index.filter(|&protective_index| index < protective_index)) {
+                _ if open.is_protected() && is_answering => continue,
+                _ if open.is_protected() => break,
                 (false, None) => continue,
                 (false, Some(_)) if !is_answering => break,
                 _ => {}
@@ -185,7 +202,7 @@ impl Uplink {
         let sequence = self.queue.front().and_then(OpenCommand::get_sent_sequence);
         let is_new_first = std::mem::replace(&mut self.stall.sequence, sequence) != sequence;
         if is_new_first {
-            (self.stall.reporters, self.stall.answering_actuators) = Default::default();
+            (self.stall.reporters, self.stall.answering_processes) = Default::default();
         }
         let has_new_memory =
             |first: &&OpenCommand| first.is_invalidated() || self.find_new_incarnation(first, now_ns).is_some();
@@ -198,14 +215,16 @@ impl Uplink {
             // A receipt normally precedes the first read.
             reads.backoff = Backoff::default();
             reads.backoff.schedule_retry(now_ns);
-            self.stall.answering_actuators = ProcessSet::default();
+            self.stall.answering_processes = ProcessSet::default();
         }
         let is_read_due = !receivers.is_empty() && reads.backoff.poll_retry(now_ns);
         let read = Message::MarkRequest { nonce: reads.first_nonce.wrapping_add(reads.sent_count), raise: None };
         reads.sent_count += u64::from(is_read_due);
-        for (actuator, settled_count) in Process::ACTUATORS.into_iter().zip(&mut reads.settled_counts) {
+        for actuator in Process::ACTUATORS {
             if !receivers.has_any(actuator) {
-                *settled_count = reads.sent_count;
+                for process in self.stall.topology.iter_actuator_processes(actuator) {
+                    reads.settled_counts[process.get_index()] = reads.sent_count;
+                }
             } else if is_read_due {
                 send_message(&self.codec, &[actuator], &read, outbox);
             }

@@ -88,6 +88,7 @@ impl Uplink {
         }
         let outcome = Outcome::Rejected { cause, bound_frame: open.record.first_bound_frame };
         if let Some(record) = self.sign_verdict(&open.record, outcome, outbox) {
+            self.unresolved.verdict_ids.insert(record.compute_mark(), open.get_id().clone());
             let (record, signed_ns) = (Box::new(record), self.time.get_now_ns());
             open.verdict = VerdictPhase::Copying { record, holders: ProcessSet::default(), signed_ns };
             open.backoff = Default::default();
@@ -141,9 +142,11 @@ impl Uplink {
 
     /// Takes in the `marks` of the verdicts that `controller` has synced.
     pub(crate) fn handle_held_records(&mut self, controller: Process, marks: &[ChainRecordId]) {
-        for (id, open) in &mut self.unresolved.commands {
-            if let VerdictPhase::Copying { record, holders, .. } = &mut open.verdict
-                && marks.iter().any(|&mark| mark.sequence == record.sequence && mark == record.compute_mark())
+        for mark in marks {
+            if let Some(id) = self.unresolved.verdict_ids.get(mark)
+                && let Some(open) = self.unresolved.commands.get_mut(id)
+                && let VerdictPhase::Copying { record, holders, .. } = &mut open.verdict
+                && *mark == record.compute_mark()
             {
                 holders.insert_process(controller);
                 self.unresolved.timers.insert((i64::MIN, id.clone()));

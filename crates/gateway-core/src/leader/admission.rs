@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
+use std::time::Duration;
 
 use gerrow_api::ApiError;
 
@@ -66,7 +67,7 @@ impl HoldCause {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// A protective command, or a request ahead of one in its queue.
+    /// A protective command, or a request ahead of one in its queue or batch.
     Protective,
     Normal,
 }
@@ -87,6 +88,11 @@ impl Attempt {
     pub fn may_hold(self, now_ns: i64) -> bool {
         now_ns < self.deadline_ns
     }
+
+    /// Returns the attempt with a hold that ends at most `max_hold` after the request's arrival.
+    pub fn limit_hold(self, max_hold: Duration) -> Self {
+        Self { deadline_ns: self.deadline_ns - (HOLD_TIMEOUT_NS - max_hold.as_nanos() as i64).max(0), ..self }
+    }
 }
 
 #[derive(Clone)]
@@ -98,10 +104,9 @@ pub struct Request<R> {
 
 impl<R> Request<R> {
     pub fn new(operation: Operation, requester: R, now_ns: i64) -> Self {
-        let priority = match operation.find_submitted_action() {
-            Some(action) if action.is_protective() => Priority::Protective,
-            _ => Priority::Normal,
-        };
+        let is_protective = operation.find_submitted_action().is_some_and(|action| action.is_protective())
+            || matches!(&operation, Operation::Submit(request) if request.batch_order.protective_waiter.is_some());
+        let priority = if is_protective { Priority::Protective } else { Priority::Normal };
         let deadline_ns = now_ns + HOLD_TIMEOUT_NS;
         let attempt = Attempt { priority, hold_cause: None, has_written: false, due_ns: now_ns, deadline_ns };
         Self { operation, requester, attempt }

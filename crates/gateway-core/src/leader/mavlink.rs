@@ -88,6 +88,7 @@ impl<R: Requester> Leader<R> {
                 operator,
                 slot_policy: SlotPolicy::Reject,
                 interface: Interface::Mavlink,
+                batch_order: Default::default(),
             },
         };
         if attempt.hold_cause.is_none() {

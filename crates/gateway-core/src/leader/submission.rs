@@ -8,7 +8,8 @@
 
 use gerrow_api::{ApiError, Command, CommandRequest};
 use gerrow_mavlink::{CommandSummary, is_reserved_id};
-use gerrow_uplink::{MAX_ISSUE_LEAD_MS, Submission, SubmitError};
+use gerrow_record::{CommandId, RejectionCause};
+use gerrow_uplink::{MAX_ISSUE_LEAD_MS, Submission, SubmitError, is_replacement};
 
 use super::admission::{Attempt, HoldCause, Priority};
 use super::console_order::TabOrder;
@@ -37,6 +38,7 @@ impl SubmitRequest {
             operator: String::new(),
             slot_policy: SlotPolicy::Wait,
             interface: Interface::Http,
+            batch_order: Default::default(),
         })
     }
 
@@ -89,6 +91,15 @@ impl<R: Requester> Leader<R> {
         if self.committer.has_write(id) {
             return self.wait_for_row(id);
         }
+        for predecessor_id in &request.batch_order.predecessor_ids {
+            if !self.is_id_stored(context, predecessor_id, request.aircraft)? {
+                return Err(SubmitRequest::describe_missing_predecessor());
+            }
+        }
+        // While the protective command's own chain is being recovered, a longer hold does not delay it.
+        let waiter = request.batch_order.protective_waiter;
+        let waiter = waiter.filter(|&(target, _)| !self.is_recovering(context, Some(target)));
+        let attempt = waiter.map_or(attempt, |(_, max_hold)| attempt.limit_hold(max_hold));
         if let Some(refusal) = self.refusals.get(&request.aircraft) {
             return Err(refusal.clone());
         }
@@ -99,9 +110,10 @@ impl<R: Requester> Leader<R> {
         }
 
         let is_new_id = context.journal.is_generated_under(id, self.config.journal_id);
+        let awaits_other_aircraft = !(is_new_id || request.is_id_scoped() || request.spec.action.is_protective());
         let is_recovering = || {
             self.is_recovering(context, Some(target))
-                || !request.is_id_scoped() && self.is_any_gap_recent(context, Some(request.aircraft))
+                || awaits_other_aircraft && self.is_any_gap_recent(context, Some(request.aircraft))
         };
         if !is_new_id && attempt.may_hold(now_ns) && is_recovering() {
             return Ok(Progress::Held(HoldCause::Recovery));
@@ -116,8 +128,9 @@ impl<R: Requester> Leader<R> {
             return Err(ApiError::Invalid(format!("id {:?} is reserved for the MAVLink adapter", id.as_str())));
         }
         self.check_journal()?;
-        // A protective command waits for no other aircraft. The error names the command's own gap, if it has one.
-        if !(is_new_id || request.is_id_scoped() || request.spec.action.is_protective() || own_gap.is_some())
+        // The error names the command's own gap, if it has one.
+        if awaits_other_aircraft
+            && own_gap.is_none()
             && let Some((aircraft, gap)) = self.find_other_aircraft_gap(context, index)
         {
             return hold_or_fail(
@@ -131,10 +144,35 @@ impl<R: Requester> Leader<R> {
         }
 
         let tab_order = self.find_tab_order(context, request, is_new_id)?;
-        match self.accept_submission(context, index, request, is_new_id, tab_order) {
+        let is_replaced = self.is_replacement_stored(context, request)?;
+        let rejection_cause = tab_order.get_rejection_cause().or(is_replaced.then_some(RejectionCause::Superseded));
+        match self.accept_submission(context, index, request, is_new_id, tab_order, rejection_cause) {
             Ok(()) => Ok(Progress::Written(id.clone())),
             Err(error) => self.handle_submit_error(request, attempt, error, now_ns),
         }
+    }
+
+    /// An uncommitted write counts, since it commits before any later one.
+    fn is_id_stored(
+        &self,
+        context: &Context<impl UplinkNode>,
+        id: &CommandId,
+        aircraft: u32,
+    ) -> Result<bool, ApiError> {
+        Ok(self.committer.has_write(id) || context.journal.find_command(id, Some(aircraft))?.is_some())
+    }
+
+    /// A row of another aircraft or action has only taken the replacement's ID.
+    fn is_replacement_stored(
+        &self,
+        context: &Context<impl UplinkNode>,
+        request: &SubmitRequest,
+    ) -> Result<bool, ApiError> {
+        let Some(id) = &request.batch_order.replacement_id else { return Ok(false) };
+        Ok(match context.journal.find_command(id, Some(request.aircraft))? {
+            Some(row) => row.aircraft == request.aircraft && is_replacement(row.action, request.spec.action),
+            None => self.committer.has_write(id),
+        })
     }
 
     /// Returns the aircraft's index.
@@ -157,6 +195,7 @@ impl<R: Requester> Leader<R> {
         request: &SubmitRequest,
         is_new_id: bool,
         tab_order: TabOrder,
+        rejection_cause: Option<RejectionCause>,
     ) -> Result<(), SubmitError> {
         let submission = Submission {
             table: request.table.clone(),
@@ -166,7 +205,7 @@ impl<R: Requester> Leader<R> {
             is_new_id,
             is_id_scoped: request.is_id_scoped(),
             envelope: Some((self.config.envelope, self.config.initial_settings)),
-            rejection_cause: tab_order.get_rejection_cause(),
+            rejection_cause,
             ..Submission::new(request.spec.clone(), request.ttl_ms, context.now.get_unix_ms())
         };
         let local_ns = context.get_local_ns(index);

@@ -10,7 +10,7 @@ mod samples;
 use gerrow_api::{Aircraft, AircraftDetail, AlertLevel, FrameStrip, GapState, NamedValues, ProcessState, SensorState};
 use gerrow_law::{Envelope, Field, FieldList, LawDescription, RetainedLayout, SettingWords};
 use gerrow_protocol::message::{FrameRecord, LaneReport};
-use gerrow_record::{CommandAction, Frame, Process, Role};
+use gerrow_record::{CommandAction, FRAME_NS, Frame, Process, Role};
 use gerrow_uplink::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
 
 use links::describe_link;
@@ -20,6 +20,9 @@ pub use navigation::find_position;
 use samples::SampleSet;
 
 use crate::setpoints::{compute_range, list_violations};
+
+/// A lane's summary is normally at most this old. The surface reports a new setpoint at once.
+const SURFACE_REPORT_INTERVAL_FRAMES: u64 = 10;
 
 /// Returns whether the difference between two statuses is worth an event.
 pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool {
@@ -93,7 +96,8 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus, envelope: &Envel
         missed_since_frame: status.missed_frames.map(|missed| missed.first_frame.0),
         record_failing: !status.unrecorded.is_empty(),
         setpoints: status.surfaces.as_ref().and_then(|report| Some(report.summary?.setpoints)),
-        data_age_ms: get_report_age_ms(status).map(|age_ms| age_ms + estimate_downlink_delay_ms(status)),
+        data_age_ms: get_report_age_ms(status)
+            .map(|age_ms| age_ms + compute_summary_lag_ms(status) + estimate_downlink_delay_ms(status)),
         links: status.links.iter().map(describe_link).collect(),
         processes: status.processes.iter().map(describe_process).collect(),
     }
@@ -276,8 +280,17 @@ fn get_age_ms(process: &ProcessStatus) -> Option<u64> {
     process.age_ns.map(convert_to_ms)
 }
 
+/// A lane that is starting sends fresh heartbeats while another's report is shown.
 fn get_report_age_ms(status: &AircraftStatus) -> Option<u64> {
-    iter_lanes(status).filter_map(get_age_ms).min()
+    let is_source = |lane: &&ProcessStatus| status.reporting_lane.is_none_or(|source| source == lane.process);
+    iter_lanes(status).filter(is_source).filter_map(get_age_ms).min()
+}
+
+/// Returns by how much the surface's word was overdue when the lane reported it, as after that lane's partition.
+fn compute_summary_lag_ms(status: &AircraftStatus) -> u64 {
+    let report = status.surfaces.as_ref().filter(|report| report.has_started() && !report.safe_state);
+    let lag_frames = report.and_then(|report| Some(report.frame.count_since(report.summary?.frame)));
+    lag_frames.unwrap_or(0).saturating_sub(SURFACE_REPORT_INTERVAL_FRAMES).saturating_mul(convert_to_ms(FRAME_NS))
 }
 
 fn convert_to_ms(age_ns: i64) -> u64 {
@@ -303,4 +316,28 @@ fn name_values(fields: &[Field], values: Option<&[f32]>) -> NamedValues {
 fn name_numbers(fields: &[Field], numbers: &[f64]) -> NamedValues {
     let present = fields.iter().zip(numbers).filter(|(field, number)| !(number.is_nan() && field.group.is_some()));
     present.map(|(field, &number)| (field.name.clone(), field.shorten_number(number))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_healthy_status;
+
+    /// Bug 824.
+    #[test]
+    fn data_age_is_that_of_the_lane_whose_report_is_shown() {
+        let mut status = AircraftStatus { reporting_lane: Some(Process::LANES[1]), ..create_healthy_status() };
+        let starting_lane = get_process(&status, Process::LANES[0]).clone();
+        status.processes.push(ProcessStatus { process: Process::LANES[1], age_ns: Some(650_000_000), ..starting_lane });
+        let envelope = gerrow_law::create_reference_law().get_description().envelope;
+        assert_eq!(summarize_aircraft(0, &status, &envelope).data_age_ms, Some(650));
+
+        let (report, record): (LaneReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
+        let (summary, first_epoch) = (Some(record.create_summary(record.parent)), Some(record.epoch));
+        for (lag_frames, safe_state, expected_ms) in [(10, false, 650), (30, false, 1050), (30, true, 650)] {
+            let frame = record.frame + lag_frames;
+            status.surfaces = Some(LaneReport { frame, summary, first_epoch, safe_state, ..report.clone() });
+            assert_eq!(summarize_aircraft(0, &status, &envelope).data_age_ms, Some(expected_ms));
+        }
+    }
 }

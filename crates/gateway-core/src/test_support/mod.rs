@@ -24,6 +24,7 @@ pub fn create_healthy_status() -> AircraftStatus {
         accepts_commands: true,
         processes,
         surfaces: None,
+        reporting_lane: None,
         missed_frames: None,
         lateness_samples: [None; 3],
         gaps: Vec::new(),

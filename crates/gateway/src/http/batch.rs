@@ -1,6 +1,6 @@
 //! Many submissions in one request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use axum::Json;
@@ -10,8 +10,10 @@ use gerrow_api::{
     ApiError, BatchCommand, BatchReply, BatchRequest, BatchResult, CommandRequest, ErrorBody, MAX_BATCH_BYTES,
     MAX_BATCH_COMMANDS,
 };
-use gerrow_gateway_core::operation::SubmitRequest;
+use gerrow_gateway_core::operation::{BatchOrder, SubmitRequest};
 use gerrow_journal::inbox::Withdrawal;
+use gerrow_record::CommandSpec;
+use gerrow_uplink::is_replacement;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
@@ -23,6 +25,10 @@ use crate::Gateway;
 use crate::operators::{Operator, Rights};
 
 pub const PATH: &str = "/v1/commands";
+/// The most submissions of one aircraft that wait for a commit together.
+const MAX_WINDOW_SIZE: usize = 16;
+/// How long after a batch's arrival its commands may be held, if a protective command of their aircraft follows them.
+const MAX_PROTECTIVE_DELAY: Duration = Duration::from_millis(500);
 
 /// A [`BatchRequest`] with each command's own text, so that a malformed command fails alone.
 #[derive(Serialize, Deserialize)]
@@ -70,38 +76,81 @@ pub async fn submit_batch(
     let timeout = query?.get_timeout()?;
     let names = Vec::from_iter(commands.iter().flatten().map(|command| &command.aircraft));
     let roster = gateway.fetch_roster(names.into_iter()).await?;
-    let mut queues = BTreeMap::<Option<u32>, Vec<_>>::new();
+    let (mut queues, mut results) = (BTreeMap::<u32, VecDeque<_>>::new(), BTreeMap::new());
     for (index, command) in commands.into_iter().enumerate() {
         let request = command.and_then(|command| {
             let (name, request): (_, CommandRequest) = command.into();
             Ok(SubmitRequest { slot_policy, ..SubmitRequest::parse(resolve_in_roster(&roster, &name)?, &request)? })
         });
-        let aircraft = request.as_ref().ok().map(|request| request.aircraft);
-        queues.entry(aircraft).or_default().push((index, request));
+        match request {
+            Ok(request) => queues.entry(request.aircraft).or_default().push_back((index, request)),
+            Err(error) => _ = results.insert(index, BatchResult::from(Err(error))),
+        }
     }
     let mut tasks = JoinSet::new();
     for queue in queues.into_values() {
         tasks.spawn(submit_queue(gateway.clone(), queue, operator.clone(), withdrawal.clone(), timeout));
     }
-    let results: BTreeMap<_, _> = tasks.join_all().await.into_iter().flatten().collect();
+    results.extend(tasks.join_all().await.into_iter().flatten());
     Ok(Json(BatchReply { results: results.into_values().collect() }))
 }
 
-/// Submits one aircraft's commands, each with its index in the batch.
+/// Tells each of one aircraft's requests of the later commands that replace it, or that must not wait for it.
+fn link_successors(queue: &mut VecDeque<(usize, SubmitRequest)>) {
+    let (mut last_specs, mut protective_target) = (BTreeMap::<u64, Vec<CommandSpec>>::new(), None);
+    for (_, request) in queue.iter_mut().rev() {
+        let action = request.spec.action;
+        request.batch_order.protective_waiter = protective_target.map(|target| (target, MAX_PROTECTIVE_DELAY));
+        if action.is_protective() {
+            (protective_target, request.batch_order.protective_waiter) = (Some(request.get_target()), None);
+        }
+        // The uplink orders different issue times by itself, and undated commands may be unrelated.
+        let Some(later_specs) = request.issued_at_ms.map(|time_ms| last_specs.entry(time_ms).or_default()) else {
+            continue;
+        };
+        let replacement = later_specs.iter().find(|later| is_replacement(later.action, action));
+        request.batch_order.replacement_id = replacement.map(|later| later.id.clone());
+        if later_specs.iter().all(|later| later.action != action) {
+            later_specs.push(request.spec.clone());
+        }
+    }
+}
+
+/// Submits one aircraft's commands, each with its index in the batch. They go in windows, so that they share commits. A
+/// command that is held or fails ends its window, and the next is smaller, since each attempt counts against the rate limit.
 async fn submit_queue(
     gateway: Gateway,
-    queue: Vec<(usize, Result<SubmitRequest, ApiError>)>,
+    mut queue: VecDeque<(usize, SubmitRequest)>,
     operator: Operator,
     withdrawal: Withdrawal,
     timeout: Duration,
 ) -> Vec<(usize, BatchResult)> {
-    let (arrival_time, gateway, mut waits) = (Instant::now(), &gateway, Vec::new());
-    for (index, request) in queue {
-        let submitted = async { gateway.submit_request(request?, &operator, arrival_time, &withdrawal).await }.await;
-        waits.push(async move {
-            let result = async { Ok(gateway.follow_command(submitted?, timeout).await) }.await;
-            (index, BatchResult::from(result))
+    let (arrival_time, gateway, mut waits, mut window_size) = (Instant::now(), &gateway, Vec::new(), 1);
+    link_successors(&mut queue);
+    while !queue.is_empty() {
+        let window = Vec::from_iter(queue.drain(..window_size.min(queue.len())));
+        let submissions = window.iter().enumerate().map(|(window_index, (_, request))| {
+            let mut request = request.clone();
+            let BatchOrder { predecessor_ids, protective_waiter, .. } = &mut request.batch_order;
+            predecessor_ids.extend(window[..window_index].iter().map(|(_, earlier)| earlier.spec.id.clone()));
+            if let Some((_, max_hold)) = protective_waiter {
+                *max_hold = max_hold.saturating_sub(arrival_time.elapsed());
+            }
+            gateway.submit_request(request, &operator, arrival_time, &withdrawal)
         });
+        let results = join_all(submissions).await;
+        let accepted_count = results.iter().filter(|result| result.is_ok()).count();
+        window_size = (2 * accepted_count).clamp(1, MAX_WINDOW_SIZE);
+        for ((index, request), submitted) in window.into_iter().zip(results).rev() {
+            if submitted.as_ref().err() == Some(&SubmitRequest::describe_missing_predecessor()) {
+                queue.push_front((index, request));
+                continue;
+            }
+            waits.push(async move {
+                let result = async { Ok(gateway.follow_command(submitted?, timeout).await) }.await;
+                (index, BatchResult::from(result))
+            });
+        }
     }
     join_all(waits).await
 }

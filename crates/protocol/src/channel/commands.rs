@@ -108,7 +108,19 @@ impl CommandQueue {
         }
         self.entries.insert(sequence, entry);
         if self.entries.len() > MAX_ENTRIES {
-            self.entries.pop_first();
+            self.evict_entry(context.get_frame());
+        }
+    }
+
+    /// P2: any number of commands can expire behind an open one, so the lowest entry that is closed or expired goes first.
+    fn evict_entry(&mut self, frame: Frame) {
+        let is_obsolete = |entry: &&LogEntry| match entry.get_outcome() {
+            Some(outcome) => outcome.get_executed_frame().is_none(),
+            None => entry.command.body.expiry < frame,
+        };
+        match self.entries.values().find(is_obsolete).map(LogEntry::get_sequence) {
+            Some(sequence) => _ = self.entries.remove(&sequence),
+            None => _ = self.entries.pop_first(),
         }
     }
 

@@ -392,3 +392,68 @@ fn p2_command_of_an_answering_device_keeps_its_time_to_live_unless_a_fuel_cut_wa
         assert_eq!(aircraft.history.list_executed_ids(), ["1", "3"], "round_trip_frames {round_trip_frames}");
     }
 }
+
+/// Bug 1007. The channels' tables hold 512 commands.
+#[test]
+fn p2_fuel_cut_executes_after_hundreds_of_commands_have_expired_behind_it() {
+    for actions in [&[CUT_FUEL_VALVE][..], &OTHER_ACTIONS] {
+        let mut aircraft = start_aircraft(0);
+        aircraft.drop_packets(|packet| matches!(packet.message, Message::CommandDelivery(_)));
+        aircraft.submit_command("first", CUT_FUEL_VALVE, None, 120_000);
+        for (index, &action) in actions.iter().cycle().take(600).enumerate() {
+            aircraft.submit_command(&index.to_string(), action, action.is_repeatable().then_some(90.0), 200);
+            aircraft.run_frames(2);
+        }
+        aircraft.run_frames(25);
+        aircraft.clear_filters();
+        aircraft.submit_command("last", CUT_FUEL_VALVE, None, 10_000);
+        aircraft.wait_for_state("last", CommandState::Executed, 50);
+        assert_eq!(aircraft.history.list_executed_ids(), ["first", "last"]);
+    }
+}
+
+/// Bug 1038. The last three commands take reserved slots.
+#[test]
+fn p3_dead_actuator_adds_at_most_2_s_behind_a_full_queue() {
+    let actions = [&[RELEASE_CARGO][..], &[SET_HEADING; 63], &[RESTART_ENGINE, RELEASE_CARGO]].concat();
+    let [baseline_frames, wait_frames] = [Vec::new(), list_kills(&[RELEASE_CARGO])]
+        .map(|faults| Case { faults, actions: actions.clone(), ..Case::default() }.measure_wait_frames());
+    assert!(wait_frames <= baseline_frames + 100, "wait_frames {wait_frames}, baseline_frames {baseline_frames}");
+}
+
+/// Bug 1039.
+#[test]
+fn p3_setpoint_passes_a_dead_actuator_that_holds_every_shared_slot() {
+    let mut aircraft = start_aircraft(0);
+    aircraft.pause_process(Process::ENGINE, HOUR_NS);
+    submit_actions(&mut aircraft, &[RESTART_ENGINE; gerrow_uplink::MAX_OPEN_COMMANDS]);
+    aircraft.submit_command("turn", SET_HEADING, Some(100.0), 10_000);
+    aircraft.wait_for_state("turn", CommandState::Executed, 100);
+}
+
+/// Bug 770. The third lane still answers the gateway, and each delivery takes two frames, as on saturated cores.
+#[test]
+fn p2_slow_actuator_gets_its_execution_window_behind_the_setpoints_of_a_surface_with_one_lane_left() {
+    let mut aircraft = start_aircraft(0);
+    Process::LANES[..2].iter().for_each(|&lane| aircraft.kill_process(lane));
+    aircraft.pause_process(Process::CARGO, 20 * FRAME_NS);
+    aircraft.rewrite_packets(|packet| {
+        packet.delay_ns += i64::from(matches!(packet.message, Message::CommandDelivery(_))) * 2 * FRAME_NS;
+    });
+    submit_actions(&mut aircraft, &[RELEASE_CARGO, SET_HEADING, RESTART_ENGINE, SET_HEADING, RESTART_ENGINE]);
+    aircraft.submit_command("cut", CUT_FUEL_VALVE, None, 10_000);
+    aircraft.wait_for_state("cut", CommandState::Executed, MAX_WAIT_FRAMES);
+    assert_eq!(aircraft.history.list_executed_ids(), ["0", "2", "4", "cut"]);
+}
+
+/// Bug 930.
+#[test]
+fn p3_waits_of_several_fuel_cuts_behind_dead_actuators_do_not_add_up() {
+    for round_trip_frames in [0, 30, MAX_ROUND_TRIP_FRAMES] {
+        for dead_actions in [[SET_HEADING; 2], [RELEASE_CARGO; 2], [RELEASE_CARGO, SET_HEADING]] {
+            let [first, second] = dead_actions;
+            let actions = vec![first, CUT_FUEL_VALVE, second, CUT_FUEL_VALVE, first, RESTART_ENGINE, second];
+            Case { round_trip_frames, faults: list_kills(&dead_actions), actions, ..Case::default() }.check_wait();
+        }
+    }
+}

@@ -136,7 +136,7 @@ impl Uplink {
             // The rest of the answer is in further datagrams.
             self.recovery.fetch.start_round(Some(now_ns + FRAME_NS / 2));
             if self.chains[index].state.missing.is_empty() {
-                self.wake_unresolved(Process::ACTUATORS[index]);
+                self.unresolved.wake_commands();
             }
         }
         Ok(())

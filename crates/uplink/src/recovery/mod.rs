@@ -232,7 +232,7 @@ impl Uplink {
                 && chain.state.verified_journal_id.replace(journal_id) != Some(journal_id);
             if is_newly_verified || is_filled || is_waived {
                 chain.store_state(None, None, outbox);
-                self.wake_unresolved(actuator);
+                self.unresolved.wake_commands();
             }
             if is_newly_verified {
                 self.confirm_witnessed_commands(actuator);

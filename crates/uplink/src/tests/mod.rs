@@ -186,26 +186,31 @@ impl TestGateway {
     }
 
     fn answer_message(&mut self, process: Process, message: Message) {
-        let reply =
-            match (message, self.heartbeats.get_mut(&process), self.marks.get_mut(&process), self.logs.get(&process)) {
-                (Message::Challenge { nonce }, Some(heartbeat), ..) => return heartbeat.nonce = nonce,
-                (Message::MarkRequest { nonce, raise }, _, Some(mark), _) => {
-                    *mark = raise.map(|raise| raise.record).max(*mark);
-                    Message::MarkReply { nonce, mark: *mark, unproven_memory: None }
-                }
-                (Message::HeadRequest { nonce, .. }, .., Some(log)) => Message::Heads {
-                    nonce,
-                    marks: Box::new(log.iter().map(|entry| entry.to_record().compute_mark()).collect()),
-                },
-                (Message::RecordRequest(_), .., Some(log)) => Message::Records(Box::new(log.iter().cloned().collect())),
-                (Message::Inquiry { command, .. }, .., Some(_)) if command.is_probe() => Message::Denial(command),
-                (Message::Records(entries), .., Some(_)) => {
-                    let marks = entries.iter().map(|entry| entry.to_record().compute_mark()).collect();
-                    self.sent.push((process, Message::Records(entries)));
-                    Message::RecordsHeld(Box::new(marks))
-                }
-                (message, ..) => return self.sent.push((process, message)),
-            };
+        let actuator = process.get_lane().map_or(process, |_| Process::SURFACES);
+        let reply = match (
+            message,
+            self.heartbeats.get_mut(&process),
+            self.marks.get_mut(&actuator),
+            self.logs.get(&process),
+        ) {
+            (Message::Challenge { nonce }, Some(heartbeat), ..) => return heartbeat.nonce = nonce,
+            (Message::MarkRequest { nonce, raise }, _, Some(mark), _) => {
+                *mark = raise.map(|raise| raise.record).max(*mark);
+                Message::MarkReply { nonce, mark: *mark, unproven_memory: None }
+            }
+            (Message::HeadRequest { nonce, .. }, .., Some(log)) => Message::Heads {
+                nonce,
+                marks: Box::new(log.iter().map(|entry| entry.to_record().compute_mark()).collect()),
+            },
+            (Message::RecordRequest(_), .., Some(log)) => Message::Records(Box::new(log.iter().cloned().collect())),
+            (Message::Inquiry { command, .. }, .., Some(_)) if command.is_probe() => Message::Denial(command),
+            (Message::Records(entries), .., Some(_)) => {
+                let marks = entries.iter().map(|entry| entry.to_record().compute_mark()).collect();
+                self.sent.push((process, Message::Records(entries)));
+                Message::RecordsHeld(Box::new(marks))
+            }
+            (message, ..) => return self.sent.push((process, message)),
+        };
         self.receive_message(process, &reply);
     }
 

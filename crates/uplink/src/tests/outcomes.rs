@@ -189,3 +189,36 @@ fn rejection_is_final_only_once_a_controller_has_confirmed_its_own_record() {
         assert!(gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Refused).is_some());
     }
 }
+
+/// Bug 1003. `not sent` promises that no retry executes, which the journal alone can't ensure.
+#[test]
+fn refusal_is_reported_as_not_sent_only_once_its_device_has_stored_it() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.logs.clear();
+    gateway.marks.clear();
+    gateway.submit_command(Submission { ttl_ms: 0, ..gateway.create_submission("cargo", RELEASE_CARGO) });
+    let is_not_sent = |gateway: &TestGateway| gateway.journal["cargo"].reason.as_ref().unwrap().starts_with("not sent");
+    gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Unknown).unwrap();
+    assert!(!is_not_sent(&gateway), "{:?}", gateway.journal["cargo"].reason);
+    gateway.marks.insert(Process::CARGO, None);
+    gateway.wait_until(is_not_sent).unwrap();
+}
+
+/// Bug 1009.
+#[test]
+fn backlog_of_refusals_is_settled_in_polls_of_bounded_work() {
+    let (mut gateway, command_count) = (TestGateway::with_complete_journal(), 3000);
+    let marks = std::mem::take(&mut gateway.marks);
+    for index in 0..command_count {
+        gateway.submit_command(Submission { ttl_ms: 0, ..gateway.create_submission(&index.to_string(), SET_ALTITUDE) });
+    }
+    gateway.run_frames(150);
+    gateway.marks = marks;
+    let mut record_count = gateway.records.len();
+    for _ in 0..100 {
+        gateway.run_frames(1);
+        let verdict_count = gateway.records.len() - std::mem::replace(&mut record_count, gateway.records.len());
+        assert!(verdict_count <= 512, "one poll has signed {verdict_count} verdicts");
+    }
+    assert_eq!(gateway.journal.values().filter(|row| row.state == CommandState::Refused).count(), command_count);
+}

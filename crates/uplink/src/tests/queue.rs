@@ -100,7 +100,9 @@ fn open_commands_are_limited() {
     let submission = gateway.create_submission("excess", RELEASE_CARGO);
     assert_eq!(gateway.uplink.submit_command(gateway.now_ns, submission), Err(SubmitError::QueueFull));
 
-    (0..RESERVED_COMMAND_SLOTS).for_each(|index| gateway.submit_action(&format!("cut-{index}"), CUT_FUEL_VALVE));
+    for action in [CUT_FUEL_VALVE, gerrow_record::reference::SET_HEADING] {
+        (0..RESERVED_COMMAND_SLOTS).for_each(|index| gateway.submit_action(&format!("{action}-{index}"), action));
+    }
     assert!(gateway.uplink.cancel_command(&gateway.get_signed("0").unwrap().spec.id, None));
     for action in [CUT_FUEL_VALVE, RELEASE_CARGO, gerrow_record::reference::SET_HEADING] {
         let submission = gateway.create_submission("excess", action);

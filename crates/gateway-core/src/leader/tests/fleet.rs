@@ -16,7 +16,7 @@ use gerrow_uplink::{CommandRecord, JournalId, JournalIdentity, JournalSummary, S
 use crate::events::AlertLatch;
 use crate::journal::{Applied, Change, Committed, Journal, Transaction, ValueEdit};
 use crate::leader::{Context, Leader, LeaderConfig, Output, Requester};
-use crate::operation::{Operation, Reply, SubmitRequest};
+use crate::operation::{BatchOrder, Operation, Reply, SubmitRequest};
 use crate::test_support::MockAircraft;
 use crate::{MILLISECOND_NS, Time};
 
@@ -167,6 +167,16 @@ impl TestFleet {
     }
 
     pub fn submit_command(&mut self, aircraft: u32, id: &str, action: CommandAction) -> Call {
+        self.submit_successor(aircraft, id, action, &[])
+    }
+
+    pub fn submit_successor(
+        &mut self,
+        aircraft: u32,
+        id: &str,
+        action: CommandAction,
+        predecessor_ids: &[&str],
+    ) -> Call {
         let value = action.is_repeatable().then_some(180.0);
         let request = CommandRequest {
             id: id.into(),
@@ -175,7 +185,10 @@ impl TestFleet {
             ..CommandRequest::default()
         };
         let request = SubmitRequest {
-            table: None,
+            batch_order: BatchOrder {
+                predecessor_ids: predecessor_ids.iter().map(|id| id.parse().unwrap()).collect(),
+                ..Default::default()
+            },
             received_at_ms: self.now.get_unix_ms(),
             ..SubmitRequest::parse(aircraft, &request).unwrap()
         };

@@ -124,3 +124,32 @@ fn ticket_is_published_only_after_its_commit() {
     fleet.run_for_ms(1);
     assert_eq!(call.take_status(), Some(200));
 }
+
+/// Bug 1014.
+#[test]
+fn fuel_cut_waits_for_no_other_aircraft_after_a_start() {
+    let mut fleet = TestFleet::new(2);
+    fleet.unreachable_process = Some((1, Process::CARGO));
+    fleet.run_for_ms(2500);
+    fleet.submit_command(0, "cut", CUT_FUEL_VALVE);
+    fleet.submit_command(0, "drop", RELEASE_CARGO);
+    fleet.run_for_ms(100);
+    assert_eq!(["cut", "drop"].map(|id| fleet.get_state(id)), [Some(Executed), None]);
+}
+
+/// Bug 825. The fuel cut has a reserved slot, and would otherwise pass the setpoint that waits for one.
+#[test]
+fn command_of_a_batch_is_accepted_only_after_its_predecessors() {
+    let mut fleet = TestFleet::start_flying(1);
+    (0..63).for_each(|index| _ = fleet.submit_command(0, &index.to_string(), SET_HEADING));
+    let calls = [
+        fleet.submit_successor(0, "accepted", SET_HEADING, &["62"]),
+        fleet.submit_successor(0, "held", SET_HEADING, &["62", "accepted"]),
+        fleet.submit_successor(0, "cut", CUT_FUEL_VALVE, &["held", "accepted"]),
+    ];
+    fleet.run_for_ms(1000);
+    assert_eq!(calls.map(|call| call.take_status()), [200, 200, 503].map(Some));
+    let call = fleet.submit_successor(0, "cut", CUT_FUEL_VALVE, &["held"]);
+    fleet.run_for_ms(100);
+    assert_eq!(call.take_status(), Some(200));
+}

@@ -1,0 +1,57 @@
+"""The commands of a batch share commits, keep their order, and do not block its fuel cut."""
+
+import itertools
+import time
+
+from launcher import CreateFleet, Fleet, Topology, require_setup
+from launcher.api import Json
+
+SYNC_DELAY_US = 200_000
+CUT = {"aircraft": 0, "id": "cut", "action": "cut-fuel-valve"}
+
+
+def submit_batch(fleet: Fleet, commands: list[Json]) -> list[Json]:
+    reply = fleet.api.send_request("POST", "/v1/commands", {"commands": commands}, timeout_s=60)
+    require_setup(reply.status == 200, f"the batch got {reply}")
+    return list(reply.body["results"])
+
+
+def create_restarts(count: int) -> list[Json]:
+    return [{"aircraft": 0, "id": str(index), "action": "restart-engine", "ttl_ms": 60_000} for index in range(count)]
+
+
+def test_commands_of_one_aircraft_share_commits(start_fleet: CreateFleet) -> None:
+    """Bug 825. With a commit for each command, no two are accepted within the duration of one sync."""
+    fleet = start_fleet(Topology())
+    commands = [{"aircraft": 0, "id": str(index), "action": "set-heading", "value": index} for index in range(15)]
+    commands[4]["value"] = -1
+    with fleet.get_process("gateway").inject_into_calls("fsync,fdatasync", f"delay_enter={SYNC_DELAY_US}"):
+        results = submit_batch(fleet, commands)
+    assert [result["status"] for result in results] == [200] * 4 + [400] + [200] * 10
+    rows = [result["command"] for result in results if result["status"] == 200]
+    assert all(earlier["position"] < later["position"] for earlier, later in itertools.pairwise(rows))
+    times_us = [row["stages"][0]["time_unix_us"] for row in rows]
+    assert min(later - earlier for earlier, later in itertools.pairwise(times_us)) < SYNC_DELAY_US / 2
+
+
+def test_fuel_cut_does_not_wait_for_the_holds_of_earlier_commands(start_fleet: CreateFleet) -> None:
+    """Bug 932. Three commands find no slot, and a hold of 5 s for each would outlast the cut's `ttl_ms`."""
+    fleet = start_fleet(Topology())
+    with fleet.get_process("actuator:engine").pause():
+        results = submit_batch(fleet, [*create_restarts(67), CUT])
+        assert [result["status"] for result in results] == [200] * 64 + [429] * 3 + [200]
+        assert fleet.api.wait_for_final_state("cut", 15)["state"] == "executed"
+
+
+def test_retry_of_a_batch_does_not_undo_its_fuel_cut(start_fleet: CreateFleet) -> None:
+    """Bug 933. The engine restart finds no slot at the first attempt."""
+    fleet = start_fleet(Topology())
+    with fleet.get_process("actuator:engine").pause():
+        submit_batch(fleet, create_restarts(64))
+        fields = {"issued_at_ms": int(time.time() * 1000), "ttl_ms": 60_000}
+        commands = [{"aircraft": 0, "id": "restart", "action": "restart-engine", **fields}, CUT | fields]
+        statuses = [result["status"] for result in submit_batch(fleet, commands)]
+        require_setup(statuses == [429, 200], f"the first attempt got {statuses}")
+        assert fleet.api.wait_for_final_state("cut", 15)["state"] == "executed"
+    assert [result["status"] for result in submit_batch(fleet, commands)] == [200, 200]
+    assert fleet.api.wait_for_final_state("restart", 15)["state"] == "refused"
