@@ -8,7 +8,7 @@ An independent test let 2,500 streams replay 20,000 commands. On three cores, MA
 
 - Pages have two readers of their own.
 - A stream's task, with its encoding, compression and writes, moves to a second runtime with a lower priority.
-- At most 64 streams catch up at once. One that has waited for 1 s ends with the event `unavailable`.
+- At most 64 of the leader's own streams ask its driver at once. A stream that has waited 1 s for a reader ends with the event `unavailable`.
 - Beyond the connection limit, 32 connections serve one `POST` or `DELETE` each.
 
 | 2,500 replays, six trials each, on a loaded machine | Fuel cut | Cancellation |
@@ -17,6 +17,8 @@ An independent test let 2,500 streams replay 20,000 commands. On three cores, MA
 | without the lower priority | 0.22 to 0.46 s | 0.02 to 0.09 s |
 | with it | 0.07 to 0.11 s | 0.003 to 0.04 s |
 | before, with an empty history | 0.05 to 0.10 s | 0.03 to 0.07 s |
+
+The first version held one of the 64 permits for the whole page, at any replica, and refused after 1 s. An independent test showed that a follower 400 ms from its leader then ended 72 of 200 new streams (bug 943).
 
 **Cost.** Two more threads. A stream's connection is not reused.
 

@@ -43,9 +43,13 @@ def test_restore_refuses_another_fleets_backup_after_any_read_error(start_fleet:
     assert [injection for injection in injections if run_restore("-e", injection).returncode == 0] == []
 
 
-def test_orderly_stop_stores_the_events_of_a_recent_safe_state(start_fleet: CreateFleet) -> None:
-    """Bug 1018."""
-    fleet = start_fleet(Topology())
+@pytest.mark.parametrize(
+    "topology", [Topology(), Topology(onboard_count=1, ground_count=3, replica_count=3)], ids=["single", "replicated"]
+)
+def test_orderly_stop_stores_the_events_of_a_recent_safe_state(start_fleet: CreateFleet, topology: Topology) -> None:
+    """Bugs 1018 and 942. The former leader starts last."""
+    fleet = start_fleet(topology)
+    _, followers = fleet.get_replica_roles()
     wait_until(lambda: fleet.api.list_events(kind="started"), "the first events are stored")
     start_ms = int(time.time() * 1000)
     with fleet.get_process("channel:0").pause(), fleet.get_process("channel:1").pause():
@@ -53,6 +57,9 @@ def test_orderly_stop_stores_the_events_of_a_recent_safe_state(start_fleet: Crea
     wait_until(lambda: fleet.api.get_aircraft()["mode"] == "flying", "the end of the safe state")
     end_ms = int(time.time() * 1000)
     fleet.stop_machines(signal.SIGINT)
+    for machine in followers:
+        machine.start()
+    fleet.get_leader()
     fleet.start_machines()
     fleet.wait_until_healthy()
     kinds = {event["kind"] for event in fleet.api.list_events(since_ms=start_ms - 1000, until_ms=end_ms + 100)}

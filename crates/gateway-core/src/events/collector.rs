@@ -150,8 +150,8 @@ pub struct Collector {
     contact_totals: ContactTotals,
     /// The monotonic time minus the aircraft's frame time.
     offset_ns: Option<i64>,
-    /// Whether every pending observation is due at once.
-    is_stopping: bool,
+    /// At the gateway's stop, the processes that have announced their own.
+    stopped: Option<ProcessSet>,
 }
 
 impl Collector {
@@ -169,7 +169,7 @@ impl Collector {
             contact_since_ns: None,
             contact_totals: ContactTotals::default(),
             offset_ns: None,
-            is_stopping: false,
+            stopped: None,
         }
     }
 
@@ -222,7 +222,7 @@ impl Collector {
     /// Makes the next [`Self::take_events`] the last. The aircraft may stop too, and then no leader can fetch the pending
     /// observations again. The gateway's own reports of the `stopped` processes are omitted, as is the rest of that stop.
     pub fn prepare_stop(&mut self, stopped: ProcessSet) {
-        self.is_stopping = true;
+        self.stopped = Some(stopped);
         let is_latest_silence = |pending: &mut Pending| {
             let Observation { subject, change, .. } = pending.observation;
             stopped.has_any(subject) && change == ObservedChange::Entered(Condition::Silent)
@@ -320,6 +320,9 @@ impl Collector {
         // A process in a crash loop always has a backlog, but only of its latest boot.
         let backlog_start_ns = self.sources.iter().filter_map(|source| source.find_backlog_start_ns(now_ns)).min();
         let complete_until_ns = backlog_start_ns.unwrap_or(i64::MAX).min(now_ns - REORDER_DELAY_NS);
+        // While a running aircraft has more to send, the next leader fetches all of it, and so finds the causes.
+        let is_complete = has_heard_all && backlog_start_ns.is_none();
+        let is_final = self.stopped.is_some_and(|stopped| is_complete || !stopped.is_empty());
         let convert_time = |time_ns: i64| Frame::from_time_ns(time_ns.saturating_sub(offset_ns));
         // The estimate of the frame time lags by the ground link's delay, and a liar may name any frame.
         let get_frame =
@@ -327,7 +330,7 @@ impl Collector {
         let is_due = |pending: &mut Pending| {
             has_heard_all && get_frame(pending) < convert_time(complete_until_ns)
                 || now_ns - pending.received_ns > BACKLOG_TIMEOUT_NS
-                || self.is_stopping
+                || is_final
         };
         let (mut due, mut findings) = (Vec::new(), Vec::new());
         for observer in self.topology.iter_peers() {
@@ -356,7 +359,7 @@ impl Collector {
                 self.state.correlator.handle_observation(self.topology, observer, observation, &mut findings);
             }
         }
-        if has_heard_all && backlog_start_ns.is_none() && self.sources.iter().all(|source| source.pending.is_empty()) {
+        if is_complete && self.sources.iter().all(|source| source.pending.is_empty()) {
             self.state.correlator.expire_reports(self.topology, status, convert_time(now_ns), &mut findings);
         }
         findings

@@ -647,3 +647,16 @@ fn switchover_before_the_clock_is_synchronized_gets_the_time_of_the_boot() {
     fixture.send_page(controller, &[(5, controller, ObservedChange::Switchover), (995, controller, Booted(BOOT))]);
     assert_eq!(Vec::from_iter(fixture.run_frames(200).into_iter().map(|event| event.frame)), [Some(995); 2]);
 }
+
+/// Bug 941.
+#[test]
+fn stop_during_the_fetch_of_a_backlog_leaves_the_observations_to_the_next_leader() {
+    let (mut fixture, lane) = (Fixture::new(Topology::ONE_LANE), LANES[0]);
+    fixture.run_frames(100);
+    fixture.send_page(lane, &[(105, lane, report_safe(2)), (108, lane, report_flying(2))]);
+    let observations = vec![Observation { frame: Frame(100), subject: CHANNELS[0], change: Entered(Silent) }];
+    let page = ObservationPage { first_index: 5, observations, ..Default::default() };
+    assert_eq!(fixture.collector.handle_page(CONTROLLERS[0], BOOT, &page, fixture.frame.get_start_ns()), Some(0));
+    fixture.collector.prepare_stop(Default::default());
+    assert_eq!(fixture.run_frames(1), []);
+}

@@ -58,6 +58,8 @@ const MAX_TURN_QUEUES: usize = 64;
 const MAX_BACKLOG_TURN_QUEUES: usize = 8;
 /// The processes that stop together with the gateway send their last observations with the notice of their stop.
 const FINAL_RECEIVE_DURATION: Duration = Duration::from_millis(100);
+/// A leader that stops at the same time needs a follower for its last commit.
+const FOLLOWER_STOP_DELAY: Duration = Duration::from_millis(400);
 const FINAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn read_time() -> Time {
@@ -141,7 +143,10 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
         }
         self.reload_journal()?;
         let mut has_received = false;
-        while !stop_requested.load(Ordering::Relaxed) {
+        let mut stop_time = None;
+        while !stop_requested.load(Ordering::Relaxed)
+            || self.is_stop_deferred(*stop_time.get_or_insert_with(Instant::now))
+        {
             watchdog::begin_work(read_monotonic_ns());
             anyhow::ensure!(self.gateway.get_group().is_running(), "the journal's replica has stopped");
             if let Ok(Err(error)) = verification_results.try_recv() {
@@ -178,6 +183,13 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
         }
         watchdog::end_work();
         Ok(self.shut_down(inbox))
+    }
+
+    fn is_stop_deferred(&self, request_time: Instant) -> bool {
+        let group = self.gateway.get_group();
+        let leader = group.view.borrow().leader;
+        leader.is_some_and(|leader| leader.index != group.membership.own_index)
+            && request_time.elapsed() < FOLLOWER_STOP_DELAY
     }
 
     fn handle_input(&mut self, input: Input) -> Result<()> {

@@ -22,7 +22,7 @@ use serde_json::json;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::sync::broadcast::Receiver;
-use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until, timeout};
+use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
 
 use super::access::Credential;
 use super::find_preference;
@@ -39,7 +39,7 @@ const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Without the first, nginx holds events back until its buffer is full. The second keeps commands off a connection that has
 /// moved to the streams' runtime.
 pub const STREAM_HEADERS: [(&str, &str); 2] = [("x-accel-buffering", "no"), ("connection", "close")];
-const CATCH_UP_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Each page of a catch-up asks the leader's driver, whose queue the commands share.
 static CATCH_UP_PERMITS: Semaphore = Semaphore::const_new(64);
@@ -101,7 +101,7 @@ pub async fn stream_events(
             Ok(event) => Some((Ok::<_, ApiError>(event), Some(subscription))),
             Err(error @ ApiError::Overloaded(_)) => {
                 let event = create_event("unavailable", &json!({"error": error.to_string()}));
-                Some((Ok(event.retry(CATCH_UP_QUEUE_TIMEOUT)), None))
+                Some((Ok(event.retry(OVERLOAD_RETRY_INTERVAL)), None))
             }
             Err(_) => None,
         }
@@ -191,14 +191,13 @@ impl Subscription {
     }
 
     async fn read_changes(&mut self) -> Result<(), ApiError> {
-        let permit = timeout(CATCH_UP_QUEUE_TIMEOUT, CATCH_UP_PERMITS.acquire())
-            .await
-            .map_err(|_| ApiError::Overloaded("too many streams are catching up; resume with Last-Event-ID".into()))?;
+        // A follower would hold its permit for a round trip.
+        let permit = if self.gateway.is_leader() { CATCH_UP_PERMITS.acquire().await.ok() } else { None };
         let recovery = self.gateway.get_recovery(None).await?;
+        drop(permit);
         if self.phase != Phase::CatchingUp && recovery.pending_aircraft.is_some() {
             let phase = Phase::AwaitingRecovery(Instant::now() + RECOVERY_POLL_INTERVAL);
             if std::mem::replace(&mut self.phase, phase) == Phase::Resuming {
-                drop(permit);
                 self.updates = self.gateway.subscribe_updates();
                 self.queue_fleet().await?;
             }
@@ -211,7 +210,6 @@ impl Subscription {
         self.updates = self.gateway.subscribe_updates();
         let updates;
         (self.position, updates) = self.gateway.list_updates(self.position).await?;
-        drop(permit);
         for update in &updates {
             let Update::Command(command) = update else {
                 self.queue_update(update);
