@@ -16,7 +16,7 @@ The alternatives were weighed by reading, and none was built.
 | What stops a source that is restored from before the transfer? | Its journal | The target's version gives the gateway new keys, and the source adopts that version from any host. |
 | Does the source delete its rows? | Yes | No. Sealed files are immutable, and a later transfer back only adds what is new. |
 
-The target starts the aircraft as a restarted gateway does, and compares its rows with the devices' marks. So a command executes at most once even if the copy is incomplete.
+The target starts the aircraft as a restarted gateway does, and compares its rows with the devices' marks. That doesn't cover an ID with the target's prefix, so the source hands over only a journal without a gap (bug 1100).
 
 ## The commit point (bug 713)
 

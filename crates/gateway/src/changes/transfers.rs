@@ -6,6 +6,9 @@
 //! 3. It hands the aircraft over, which is the commit point, and so refuses every new command.
 //! 4. It copies what is left, and offers the configuration until the target has installed the next.
 //!
+//! P2: step 1 begins only once the source's journal has no gap for the aircraft. The target takes its own `id_prefix` as proof
+//! that an absent ID is new, but the source may have accepted IDs with that prefix.
+//!
 //! Each new leader starts again from 1, or after the handover from 4. The pause is only in its leader's memory, so no safety
 //! rests on it: it leaves step 4 nothing to wait for, and proves that the target was up just before the commit point.
 
@@ -44,7 +47,8 @@ pub enum TransferCall {
     /// From an added gateway to the leader of gateway 0.
     GetInventory,
     /// To the source's leader. The reply is the last configuration, or null if the transfer is not due.
-    HandOver { aircraft: u32, gateway_index: usize },
+    /// In `checked_term` the journal had every command of the aircraft.
+    HandOver { aircraft: u32, gateway_index: usize, checked_term: u64 },
     /// To the source's leader.
     Report { aircraft: u32, result: Result<Configuration, String> },
     /// To the target's leader. Without `rows`, it only shows that the target commits, and can sign as the source does.
@@ -69,7 +73,10 @@ impl Service {
         };
         Ok(match call {
             TransferCall::GetInventory => json!(coordinator.export_inventory()),
-            TransferCall::HandOver { aircraft, gateway_index } => {
+            TransferCall::HandOver { checked_term, .. } if checked_term != term => {
+                return Err(ApiError::Conflict("the source's leader has changed".into()));
+            }
+            TransferCall::HandOver { aircraft, gateway_index, .. } => {
                 json!(coordinator.hand_over_aircraft(aircraft, gateway_index))
             }
             TransferCall::Report { aircraft, result } => json!(coordinator.report_transfer(aircraft, result)),
@@ -209,6 +216,7 @@ impl Transfer {
         };
         // The export reads every segment, so a target that is down is noticed first.
         self.send_chunks(&mut connect().await?, Vec::new()).await?;
+        let checked_term = self.gateway.check_complete_history(aircraft).await?;
         let (chunks, _) = run_blocking(|| read_chunks(ExportScope::FinalCommands)).await?;
         let mut connection = connect().await?;
         self.send_chunks(&mut connection, chunks).await?;
@@ -226,7 +234,7 @@ impl Transfer {
             timeout(PAUSE_TIMEOUT, copy_rows).await.unwrap_or_else(|error| Err(error.into())).context("aborted")?;
         }
         let configuration: Option<Configuration> =
-            self.call_source(TransferCall::HandOver { aircraft, gateway_index }).await?;
+            self.call_source(TransferCall::HandOver { aircraft, gateway_index, checked_term }).await?;
         let configuration = configuration.ok_or_else(|| anyhow!("another change of the aircraft comes first"))?;
         drop(pause);
         // The target gives up a command that is still open, as a restarted gateway would.

@@ -36,6 +36,21 @@ impl Gateway {
         }
     }
 
+    /// Fails if `aircraft` is assigned to this gateway, and the journal may lack one of its commands. Returns the term
+    /// for which that holds.
+    pub(crate) async fn check_complete_history(&self, aircraft: u32) -> Result<u64, ApiError> {
+        let term = self.0.group.wait_for_leader().await?.term;
+        if self.find_assigned_gateway(&self.get_roster(), aircraft) == Some(self.0.group.membership.gateway_index)
+            && (self.list_refusals().contains_key(&aircraft)
+                || !self.get_recovery(Some(aircraft)).await?.incomplete_aircraft.is_empty())
+        {
+            return Err(ApiError::Unavailable(format!(
+                "the source's journal may lack commands of aircraft {aircraft}; see the gaps in its status"
+            )));
+        }
+        Ok(term)
+    }
+
     /// Returns the first answer without a `pending_aircraft`, or fails after [`RECOVERY_TIMEOUT_NS`].
     pub(super) async fn wait_for_recovery(&self, aircraft: Option<u32>) -> Result<RecoveryStatus, ApiError> {
         let deadline = Instant::now() + Duration::from_nanos(RECOVERY_TIMEOUT_NS as u64);
