@@ -107,6 +107,7 @@ enum Subcommand {
 
 /// Runs the subcommand that the process's arguments name. An error gives exit code 2.
 pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -> ExitCode {
+    gerrow_runtime::unblock_signals();
     gerrow_runtime::process::restrict_name_lookup();
     gerrow_law::definition::install_definition(&law.get_description().definition);
     let result = match Subcommand::parse() {

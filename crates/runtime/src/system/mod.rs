@@ -10,6 +10,7 @@ mod name_lookup;
 mod port_groups;
 mod processes;
 mod shared_memory;
+mod signal_mask;
 mod socket_drops;
 mod timers;
 
@@ -24,5 +25,6 @@ pub use processes::{
     replace_realtime_priority, set_realtime_priority, set_scheduling_priority,
 };
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};
+pub use signal_mask::unblock_signals;
 pub use socket_drops::read_drop_count;
 pub use timers::{SignalTimer, register_watchdog_handler};
