@@ -1,5 +1,6 @@
 //! Connects a host's sensors and actuators to their devices, and starts the process that serves simulated ones.
 
+mod open_timeout;
 mod recording;
 mod spare;
 
@@ -218,7 +219,8 @@ impl Drivers {
             }
             Some(DriverLaunch::User) => {
                 let factory = factory.context("this program has no drivers of its own")?;
-                return Self::open_user_devices(launch, shared_file, law.get_description(), factory)
+                let open_driver = || Self::open_user_devices(launch, shared_file, law.get_description(), factory);
+                return open_timeout::call_with_timeout(launch.aircraft, launch.process, open_driver)?
                     .context("cannot open the driver");
             }
             None => {}
