@@ -82,7 +82,7 @@ impl PhysicsServer {
     }
 
     pub fn describe_failure(&self) -> String {
-        let cause = self.last_error.as_deref().unwrap_or("timeout");
+        let cause = self.last_error.as_deref().unwrap_or("timeout, or its `step` is 3 or more behind");
         format!("no valid reply from the external physics at {}: {cause}", self.address)
     }
 

@@ -29,7 +29,7 @@ use crate::{
 
 /// After this many unanswered frames, no effect starts.
 const MAX_UNANSWERED_FRAMES: u64 = 3;
-/// After this long without a reply, the sensors fall silent and the aircraft enters the safe state.
+/// After this long without a reply that would permit an effect, the sensors fall silent and the aircraft enters the safe state.
 const REPLY_TIMEOUT_NS: i64 = 1_000_000_000;
 /// Counters start at or below this, and so stay among the integers that every JSON parser holds exactly.
 const MAX_FIRST_COUNT: u64 = 1 << 52;
@@ -71,7 +71,7 @@ pub struct ExternalPhysics {
     request_numbers: std::ops::Range<u64>,
     /// The highest that a reply has had.
     answered_number: u64,
-    /// The running time of the last reply of a running model, or else of the start. `None` once the timeout has passed.
+    /// The running time of the last reply of a model that was not behind, or else of the start. `None` after the timeout.
     answered_ns: Option<i64>,
 }
 
@@ -142,8 +142,13 @@ impl ExternalPhysics {
             _ => self.stored.step = model.step.min(2 * MAX_FIRST_COUNT),
         }
         self.connection = Connection::Running(RunningModel { memory_id, reading, answered_step: model.step });
-        self.answered_ns = Some(call.time.running_ns);
-        call.send_output(PhysicsOutput::Quantities(Some(model.quantities.clone())));
+        // A model that stays behind takes no effect, and stands still once its requests miss their deadlines.
+        if self.stored.step.saturating_sub(model.step) < MAX_UNANSWERED_FRAMES {
+            self.answered_ns = Some(call.time.running_ns);
+        }
+        if self.answered_ns.is_some() {
+            call.send_output(PhysicsOutput::Quantities(Some(model.quantities.clone())));
+        }
     }
 
     fn get_memory_id(&self) -> MemoryId {

@@ -120,6 +120,26 @@ fn p3_late_reply_gives_one_event_at_the_time_of_the_effect() {
     }
 }
 
+/// Bug 1015.
+#[test]
+fn sensors_are_silent_while_the_server_is_too_late_for_effects() {
+    for (delay_ms, expected) in [(10, true), (70, false), (200, false)] {
+        let mut flight = start_flight(0, ONE_HOST, External);
+        flight.world.request_delay_ns = delay_ms * 1_000_000;
+        flight.advance_time(900);
+        assert!(flight.world.has_quantities, "delay_ms {delay_ms}");
+        flight.advance_time(200);
+        for _ in 0..1000 {
+            flight.advance_step();
+            assert_eq!(flight.world.has_quantities, expected, "delay_ms {delay_ms}");
+        }
+        flight.world.request_delay_ns = 0;
+        flight.advance_time(100);
+        assert!(flight.world.has_quantities, "delay_ms {delay_ms}");
+        assert!(matches!(flight.execute_command(CUT_FUEL_VALVE), Executed { .. }));
+    }
+}
+
 #[test]
 fn flight_goes_on_after_repeated_replies_with_any_step() {
     for step in [u64::MAX, 1 << 53, 1 << 52, 100_000, 0] {

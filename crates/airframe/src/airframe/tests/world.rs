@@ -66,6 +66,12 @@ pub struct World {
     pub server: TestServer,
     /// The shares of the server's requests and of its replies that are lost. As many arrive again at any later time.
     pub server_loss: [f64; 2],
+    /// How long each request takes to reach the server.
+    pub request_delay_ns: i64,
+    /// Each with the time of its arrival.
+    queued_requests: VecDeque<(i64, PhysicsRequest)>,
+    /// Whether the sensors have quantities to sample.
+    pub has_quantities: bool,
     delayed_requests: Vec<PhysicsRequest>,
     delayed_replies: Vec<Value>,
     pub server_replies: VecDeque<Value>,
@@ -100,6 +106,9 @@ impl World {
             physics_kind,
             server: TestServer::default(),
             server_loss: [0.0; 2],
+            request_delay_ns: 0,
+            queued_requests: VecDeque::new(),
+            has_quantities: false,
             delayed_requests: Vec::new(),
             delayed_replies: Vec::new(),
             server_replies: VecDeque::new(),
@@ -228,6 +237,10 @@ impl World {
             AirframeAction::RequestReplica(index, request) => self.requests.push_back((index, request)),
             AirframeAction::PublishReport(report) => self.reports.push(*report),
             AirframeAction::Output(PhysicsOutput::Reply(_, reply)) => self.replies.push(reply),
+            AirframeAction::Output(PhysicsOutput::Quantities(quantities)) => self.has_quantities = quantities.is_some(),
+            AirframeAction::Output(PhysicsOutput::ServerRequest(request)) if self.request_delay_ns > 0 => {
+                self.queued_requests.push_back((self.now_ns + self.request_delay_ns, *request))
+            }
             AirframeAction::Output(PhysicsOutput::ServerRequest(request)) => self.serve_request(*request),
             AirframeAction::Output(PhysicsOutput::EffectStarted(actuator)) => {
                 self.airframe.as_mut().unwrap().finish_effect(self.now_ns, actuator, false);
@@ -281,6 +294,10 @@ impl World {
     }
 
     fn deliver_server_messages(&mut self) {
+        while self.queued_requests.front().is_some_and(|&(arrival_ns, _)| arrival_ns <= self.now_ns) {
+            let (_, request) = self.queued_requests.pop_front().unwrap();
+            self.serve_request(request);
+        }
         // Each delayed datagram waits for a mean of 0.4 s.
         let index = self.random.random_range(0..200);
         if index < self.delayed_requests.len() {
