@@ -126,6 +126,8 @@ def test_changed_fleet_flies_after_a_power_cut_of_every_host_with_every_gateway_
     for arguments in [("drain", fleet.onboard[3].address), ("rotate-keys",), ("drain", fleet.onboard[0].address)]:
         run_change(fleet, *arguments)
     outcome = fleet.api.execute_command("drop", "release-cargo")
+    # A drain is complete before its old processes have exited.
+    wait_until(lambda: not list_onboard_processes(fleet.onboard[0]), "the drained host is empty")
     expected = [list_onboard_processes(machine) for machine in fleet.onboard]
     for machine in fleet.machines:
         machine.cut_power()

@@ -140,6 +140,7 @@ def test_gateway_is_added_and_removed_under_commands_and_knows_the_earlier_chang
     add_administrator(fleet)
     change_topology(fleet, topology := replace(topology, aircraft_count=2))
     run_change(fleet, "drain", fleet.onboard[0].address)
+    wait_until(lambda: {name for _, name in fleet.onboard[0].list_processes()} <= {"airframe"}, "the host is empty")
     processes = [machine.list_processes() for machine in fleet.onboard]
     with send_steady_commands(fleet, [0, 1]):
         reply = change_topology(fleet, replace(topology, ground_count=2, gateway_count=2))
