@@ -1,5 +1,7 @@
 //! What a replica says about the fleet's other gateways.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,6 +18,16 @@ pub struct OtherGateway {
     pub id_prefix: Option<String>,
     /// Why it is unreachable, or null.
     pub error: Option<String>,
+}
+
+/// One gateway's aircraft, after every change that it has confirmed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct GatewayRoster {
+    /// Also those that have yet to start.
+    pub active_aircraft: BTreeSet<u32>,
+    /// Those that it has given to another gateway, which may have retired them since.
+    pub transferred_aircraft: BTreeSet<u32>,
+    pub retired_aircraft: BTreeSet<u32>,
 }
 
 /// A gateway whose part of a reply is missing.

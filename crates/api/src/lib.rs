@@ -29,7 +29,7 @@ use utoipa::{IntoParams, ToSchema};
 pub use crate::batch::{BatchCommand, BatchReply, BatchRequest, BatchResult, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS};
 pub use crate::dictionary::{ActionEntry, Dictionary, FieldEntry, SetpointEntry, TableRows};
 pub use crate::events::{AircraftEvent, Alert, EventKind, EventPage, EventQuery};
-pub use crate::gateways::{OtherGateway, UnreachableGateway};
+pub use crate::gateways::{GatewayRoster, OtherGateway, UnreachableGateway};
 pub use crate::position::{AircraftPosition, FleetPositions, Navigation, Position};
 pub use crate::telemetry::{Telemetry, TelemetryPoint, TelemetryQuery};
 pub use links::{LinkHealth, LinkState};

@@ -1,12 +1,12 @@
 //! One action for several aircraft. Each command has its aircraft's number in its ID, so a rerun with `--id` is a retry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use gerrow_api::client::{Client, ClientError, DiscoveredGateway};
+use gerrow_api::client::{Client, ClientError, DiscoveredGateway, refresh_aircraft};
 use gerrow_api::{
     BatchCommand, BatchResult, Command, CommandRequest, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, get_state_name,
 };
@@ -79,6 +79,18 @@ impl Member {
     }
 }
 
+fn list_served_aircraft(gateways: &[DiscoveredGateway]) -> BTreeSet<u32> {
+    gateways.iter().flat_map(|gateway| gateway.aircraft.clone()).collect()
+}
+
+fn repeat_request(deadline: Instant, mut send_request: impl FnMut() -> Result<(), ClientError>) -> Result<()> {
+    while let Err(error) = send_request() {
+        ensure!(error.is_indeterminate() && Instant::now() < deadline, error);
+        thread::sleep(RETRY_INTERVAL);
+    }
+    Ok(())
+}
+
 /// Returns the selected aircraft's commands, by gateway. It sends none.
 fn prepare_groups(
     client: &Client,
@@ -86,30 +98,39 @@ fn prepare_groups(
     issue: &mut Issue,
     deadline: Instant,
 ) -> Result<Vec<(Client, Vec<Member>)>> {
-    let (gateways, failures) = client.discover_gateways()?;
+    let tail_numbers = selection.list_tail_numbers();
+    let has_numbers = |served: &_| *selection != AircraftSelection::All && selection.list_aircraft(served).is_ok();
+    let (mut gateways, failures) =
+        client.discover_sufficient_gateways(|served| tail_numbers.is_empty() && has_numbers(served))?;
     if let (AircraftSelection::All, Some(gateway)) = (selection, failures.first()) {
         bail!("{gateway}");
     }
-    let served = gateways.iter().flat_map(|gateway| gateway.aircraft.clone()).collect();
     let describe_absence = |name: String| match failures.first() {
         Some(gateway) => anyhow!("no gateway that replied serves aircraft {name}; {gateway}"),
         None => ClientError::Status { status: 404, message: format!("no gateway serves aircraft {name}") }.into(),
     };
-    let mut selected = selection.list_aircraft(&served).map_err(|aircraft| describe_absence(aircraft.to_string()))?;
-    for name in selection.list_tail_numbers() {
-        let mut results = gateways.iter().map(|gateway| resolve_aircraft(&gateway.client, &name, deadline));
+    let mut selected = BTreeSet::new();
+    for name in &tail_numbers {
+        let mut results = gateways.iter().map(|gateway| resolve_aircraft(&gateway.client, name, deadline));
         let result = results.find(|result| !matches!(result, Err(ClientError::Status { status: 404, .. })));
         selected.insert(result.ok_or_else(|| describe_absence(name.to_string()))??);
     }
+    // A replica's list can be behind, so it does not show that an aircraft is absent.
+    let served = list_served_aircraft(&gateways);
+    if failures.is_empty() && !(has_numbers(&served) && selected.is_subset(&served)) {
+        repeat_request(deadline, || refresh_aircraft(&mut gateways))?;
+    }
+    let served = list_served_aircraft(&gateways);
+    if let Some(aircraft) = selected.difference(&served).next() {
+        return Err(describe_absence(aircraft.to_string()));
+    }
+    selected.extend(selection.list_aircraft(&served).map_err(|aircraft| describe_absence(aircraft.to_string()))?);
     let mut groups = Vec::new();
     for DiscoveredGateway { client, aircraft } in gateways {
         let mut members = Vec::new();
         issue.request.issued_at_ms = None;
         for &aircraft in selected.intersection(&aircraft) {
-            while let Err(error) = issue.complete_request(&client, aircraft) {
-                ensure!(error.is_indeterminate() && Instant::now() < deadline, error);
-                thread::sleep(RETRY_INTERVAL);
-            }
+            repeat_request(deadline, || issue.complete_request(&client, aircraft))?;
             let request = CommandRequest { id: issue.format_id(aircraft), ..issue.request.clone() };
             members.push(Member {
                 command: Command::create_unknown(aircraft, request.parse_spec()?),
@@ -141,8 +162,16 @@ pub fn uplink_to_group(client: &Client, selection: &AircraftSelection, mut issue
     Ok(print_outcomes(&members.map(|member| (member.command.aircraft, member.into_outcome())).collect(), &issue))
 }
 
+/// An aircraft may have left the gateway of `client`, so after an error the next request asks whichever gateway serves it.
+/// That needs a leader at the gateway that forwards, so a further error returns to `client`.
 fn follow_batch(client: &Client, members: &mut [Member], deadline: Instant) {
+    let mut clients = [client, &client.remove_scope()];
     loop {
+        let (client, mut has_error) = (clients[0], false);
+        let mut observe_result = |member: &mut Member, result: Result<Command, ClientError>| {
+            has_error |= result.is_err();
+            member.observe_result(result);
+        };
         let (aborted, submitted): (Vec<_>, Vec<_>) =
             members.iter_mut().filter(|member| member.is_open()).partition(|member| member.is_aborted());
         if !submitted.is_empty() {
@@ -152,11 +181,13 @@ fn follow_batch(client: &Client, members: &mut [Member], deadline: Instant) {
                 Ok(results) => results.into_iter().map(convert_result).collect(),
                 Err(error) => vec![Err(error); submitted.len()],
             };
-            submitted.into_iter().zip(results).for_each(|(member, result)| member.observe_result(result));
+            submitted.into_iter().zip(results).for_each(|(member, result)| observe_result(member, result));
         }
         for member in aborted.into_iter().take_while(|_| Instant::now() < deadline) {
-            member.observe_result(client.get_command(&member.command.id, Duration::ZERO));
+            let result = client.get_command(&member.command.id, Duration::ZERO);
+            observe_result(member, result);
         }
+        clients.rotate_left(has_error.into());
         if Instant::now() >= deadline || !members.iter().any(Member::is_open) {
             return;
         }

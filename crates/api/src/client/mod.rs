@@ -21,7 +21,7 @@ use ureq::http::{Method, Request, StatusCode};
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 
-pub use self::discovery::DiscoveredGateway;
+pub use self::discovery::{DiscoveredGateway, refresh_aircraft};
 use crate::{BatchCommand, BatchReply, BatchRequest, BatchResult, Command, CommandRequest, ErrorBody, GatewayInfo};
 
 /// How long the gateway may take beyond the time for which a request asks it to wait.
@@ -342,7 +342,7 @@ mod tests {
         start_server_with_reply(delay, "HTTP/1.1 204 No Content\r\n\r\n".into())
     }
 
-    fn start_server_with_reply(delay: Duration, reply: String) -> SocketAddr {
+    pub(super) fn start_server_with_reply(delay: Duration, reply: String) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         std::thread::spawn(move || {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use gerrow_api::{ApiError, Command, Update};
+use gerrow_api::{ApiError, Command, GatewayRoster, Update};
 use gerrow_changes::Inventory;
 use gerrow_gateway_core::operation::{Operation, Reply};
 use gerrow_journal::inbox::Request;
@@ -149,6 +149,18 @@ impl Gateway {
     pub(crate) fn list_active_aircraft(&self) -> Vec<u32> {
         let roster = self.get_roster();
         self.get_slots().keys().copied().filter(|aircraft| !roster.retired_aircraft.contains(aircraft)).collect()
+    }
+
+    /// Returns this gateway's aircraft by [`Self::fetch_current_roster`].
+    pub(crate) async fn describe_roster(&self) -> Result<GatewayRoster, ApiError> {
+        let (roster, slots) = (self.fetch_current_roster().await?, self.get_slots());
+        let known = self.0.base_aircraft.clone().chain(roster.gateway_indexes.keys().chain(slots.keys()).copied());
+        let own_index = self.0.group.membership.gateway_index;
+        let (active_aircraft, transferred_aircraft) =
+            known.filter(|aircraft| !roster.retired_aircraft.contains(aircraft)).partition(|&aircraft| {
+                self.find_assigned_gateway(&roster, aircraft).is_none_or(|index| index == own_index)
+            });
+        Ok(GatewayRoster { active_aircraft, transferred_aircraft, retired_aircraft: roster.retired_aircraft.clone() })
     }
 
     /// The receiver is notified after each change of the served aircraft.

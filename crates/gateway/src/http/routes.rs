@@ -14,7 +14,7 @@ use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use gerrow_api::{
     ActionInfo, AircraftDetail, ApiError, BODY_TIMEOUT_MESSAGE, Command, CommandRequest, ErrorBody, GatewayInfo,
-    HistoryPage, HistoryQuery, OtherGateway, parse_actuator,
+    GatewayRoster, HistoryPage, HistoryQuery, OtherGateway, parse_actuator,
 };
 use gerrow_gateway_core::operation::SubmitRequest;
 use gerrow_gateway_core::setpoints::compute_range;
@@ -56,7 +56,7 @@ pub type QueryResult<T> = Result<Query<T>, QueryRejection>;
         waive_gap, search_history, fleet::list_aircraft, get_aircraft, get_operator,
         description::get_dictionary, tables::get_table,
         changes::describe_fleet, changes::plan_change, changes::submit_change, changes::get_change, changes::cancel_change,
-        get_gateway, get_metrics, events::stream_events, history::search_events, history::get_telemetry,
+        get_gateway, get_roster, get_metrics, events::stream_events, history::search_events, history::get_telemetry,
         history::list_positions,
         history::acknowledge_alert, operators::list_operators, operators::add_operator, operators::revoke_operator
     ),
@@ -82,6 +82,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .route("/v1/events", get(events::stream_events).layer(Extension(authenticator.clone())))
         .route("/v1/dictionary", get(description::get_dictionary))
         .route("/v1/gateway", get(get_gateway))
+        .route("/v1/roster", get(get_roster))
         .route("/v1/operator", get(get_operator))
         .route(
             "/v1/operators",
@@ -349,6 +350,14 @@ async fn get_gateway(
         replica_states: gateway.get_group().list_replicas(),
         actions: actions.collect(),
     })
+}
+
+/// Get the numbers of this gateway's aircraft
+///
+/// Unlike `active_aircraft` in `/v1/gateway`, it has every confirmed change of the fleet, and so needs a majority.
+#[utoipa::path(get, path = "/v1/roster", responses((status = 200, description = "The aircraft", body = GatewayRoster)))]
+async fn get_roster(State(gateway): State<Gateway>) -> Reply<GatewayRoster> {
+    Ok(Json(gateway.describe_roster().await?))
 }
 
 /// Get the token's operator and rights
