@@ -12,7 +12,7 @@ Each gateway answered only for its own aircraft. A dispatcher needed one console
 | Each client merges | The command line did. The console and every user's program would repeat it. |
 | Forward to the other gateway's HTTP port | Rejected. That port can be on loopback, and the token would cross the network in clear text behind the operator's TLS proxy. |
 | One framed request for each replica connection | Rejected on paper: three round trips and a descriptor for each request, and its own keep-alive and cancellation. |
-| HTTP/2 (`hyper`) over the replicas' authenticated connection | Chosen. It multiplexes, has flow control, and detects a paused peer in 1.25 s. |
+| HTTP/2 (`hyper`) over the replicas' authenticated connection | Chosen. It multiplexes and has flow control. The connection below it detects a paused peer in 1.25 s (bug 992). |
 
 ## Details that matter
 

@@ -9,6 +9,7 @@ import time
 
 from launcher import CreateFleet, Topology, wait_until
 from launcher.api import Api
+from launcher.network import delay_packets
 from launcher.topology import HTTP_PORT
 
 TWO_GATEWAYS = Topology(aircraft_count=4, onboard_count=1, ground_count=2, gateway_count=2, has_tokens=True)
@@ -152,6 +153,24 @@ def test_command_is_found_by_its_prefix_while_this_gateway_has_no_leader(start_f
         machine.kill()
     wait_until(lambda: api.get_command("absent").status == 503, "gateway 0 has no leader")
     assert [api.get_command(command_id).status, api.cancel_command(command_id).status] == [200, 409]
+
+
+def test_large_page_does_not_break_a_narrow_link(start_fleet: CreateFleet) -> None:
+    """Bug 992."""
+    fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=2, gateway_count=2, is_routed=True))
+    first, second = fleet.replicas
+    expired = {"aircraft": 1, "action": "release-cargo", "issued_at_ms": 1000}
+    commands = [expired | {"id": f"old-{index}"} for index in range(500)]
+
+    def store_commands() -> bool:
+        reply = second.api.send_request("POST", "/v1/commands", {"commands": commands}, 30)
+        return reply.status == 200 and all(result["status"] == 200 for result in reply.body["results"])
+
+    wait_until(store_commands, "gateway 1 has 500 commands")
+    with delay_packets([first], [second], 0.02, rate_kbit_s=1000):
+        wait_until(lambda: list_numbers(first.api) == [0, 1], "the gateways are connected")
+        page = first.api.get_json("/v1/commands?limit=500", 30)
+    assert (page.get("unreachable_gateways"), len(page["commands"])) == (None, 500)
 
 
 def test_forwarded_request_that_is_withdrawn_while_held_is_not_stored(start_fleet: CreateFleet) -> None:

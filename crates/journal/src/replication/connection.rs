@@ -192,23 +192,30 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Carries bytes in both directions at once, in frames, until either side closes. The user detects a silent peer.
+    /// Carries bytes in both directions at once, in frames, until either side closes or is silent. Any byte is a sign
+    /// of life, whereas the answer to a ping would queue behind a large reply. An idle side sends empty frames.
     pub fn into_byte_stream(self) -> DuplexStream {
         const CHUNK_BYTES: usize = 64 << 10;
+        const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
+        const IDLE_TIMEOUT: Duration = Duration::from_millis(1250);
         let (user_stream, own_stream) = tokio::io::duplex(CHUNK_BYTES);
         let ((mut user_output, mut user_input), (mut reader, mut writer)) =
             (tokio::io::split(own_stream), tokio::io::split(self.stream));
         let Self { mut sending, mut receiving, .. } = self;
         let send_chunks = async move {
             let mut chunk = vec![0; CHUNK_BYTES];
-            while let byte_count @ 1.. = user_output.read(&mut chunk).await? {
+            loop {
+                let byte_count = match timeout(KEEP_ALIVE_INTERVAL, user_output.read(&mut chunk)).await {
+                    Ok(Ok(0)) => return anyhow::Ok(()),
+                    Ok(result) => result?,
+                    Err(_) => 0,
+                };
                 sending.write_payload(&mut writer, &chunk[..byte_count]).await?;
                 writer.flush().await?;
             }
-            anyhow::Ok(())
         };
         let receive_chunks = async move {
-            while let Ok(chunk) = receiving.read_payload(&mut reader, Duration::MAX).await {
+            while let Ok(chunk) = receiving.read_payload(&mut reader, IDLE_TIMEOUT).await {
                 user_input.write_all(&chunk).await?;
             }
             anyhow::Ok(())

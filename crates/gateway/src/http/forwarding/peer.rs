@@ -15,21 +15,24 @@ use gerrow_api::{ApiError, OtherGateway};
 use gerrow_journal::inbox::Withdrawal;
 use gerrow_journal::replication::{AuthenticationFailure, Connection, CurrentLink, GatewayService, MemberId};
 use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::BufferedRequest;
-use super::service::{
-    CONTEXT_HEADER, GatewayState, KEEP_ALIVE_INTERVAL, KEEP_ALIVE_TIMEOUT, RequestContext, STATE_PATH,
-};
+use super::service::{CONTEXT_HEADER, GatewayState, RequestContext, STATE_PATH};
 use crate::Gateway;
 use crate::handle::acquire_lock;
+use crate::http::MAX_CONNECTIONS;
 use crate::http::access::Credential;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Exceeds the time for which a replica waits for a leader.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// HTTP/2 permits no larger window.
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+/// Even if no client reads its reply, the connection's window is never used up.
+const STREAM_WINDOW_BYTES: u32 = CONNECTION_WINDOW_BYTES / (MAX_CONNECTIONS as u32 + 64);
 /// The others belong to the client's connection, or carry its token.
 const FORWARDED_HEADERS: [&str; 3] = ["content-type", "last-event-id", "prefer"];
 
@@ -49,6 +52,12 @@ pub struct Peer {
     /// As it last reported.
     state: Mutex<GatewayState>,
     replicas: Vec<CurrentLink>,
+}
+
+fn create_builder() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES).initial_stream_window_size(STREAM_WINDOW_BYTES);
+    builder
 }
 
 pub fn get_withdrawal(extensions: &Extensions) -> Withdrawal {
@@ -102,12 +111,7 @@ impl Peer {
             let connect = async move {
                 let member = MemberId { gateway_index: self.index, replica_index };
                 let connection = Connection::connect_to_gateway(membership, member, GatewayService::Api).await?;
-                let (sender, task) = Builder::new(TokioExecutor::new())
-                    .timer(TokioTimer::new())
-                    .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-                    .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-                    .handshake(TokioIo::new(connection.into_byte_stream()))
-                    .await?;
+                let (sender, task) = create_builder().handshake(TokioIo::new(connection.into_byte_stream())).await?;
                 tokio::spawn(task);
                 self.probe_replica(sender.clone()).await.map(|()| sender)
             };
@@ -195,5 +199,36 @@ impl Peer {
         let describe_failure =
             |error| ApiError::report_unknown_result(format!("gateway {} has not replied ({error})", self.index));
         Ok(response.map_err(describe_failure)?.map(Body::new))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Bytes;
+    use hyper::server::conn::http2;
+    use hyper::service::service_fn;
+
+    use super::*;
+
+    /// Bug 991. The clock is virtual, so each sleep ends when no task can make progress.
+    #[tokio::test(start_paused = true)]
+    async fn unread_replies_delay_no_other() {
+        const CHUNK_BYTES: usize = 64 << 10;
+        let (client_stream, server_stream) = tokio::io::duplex(CHUNK_BYTES);
+        let service = service_fn(async |_| {
+            let chunks = stream::repeat(Ok::<_, Infallible>(Bytes::from_static(&[0; CHUNK_BYTES]))).take(48);
+            Ok::<_, Infallible>(Response::new(Body::from_stream(chunks)))
+        });
+        tokio::spawn(http2::Builder::new(TokioExecutor::new()).serve_connection(TokioIo::new(server_stream), service));
+        let (mut sender, task) = create_builder().handshake(TokioIo::new(client_stream)).await.unwrap();
+        tokio::spawn(task);
+        let mut responses = Vec::new();
+        for _ in 0..16 {
+            let request = Request::get("http://gateway/").body(Body::empty()).unwrap();
+            responses.push(sender.send_request(request).await.unwrap());
+            sleep(PROBE_INTERVAL).await;
+        }
+        let body = Body::new(responses.pop().unwrap().into_body());
+        assert_eq!(timeout(PROBE_TIMEOUT, to_bytes(body, usize::MAX)).await.unwrap().unwrap().len(), 48 * CHUNK_BYTES);
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
@@ -15,7 +14,7 @@ use gerrow_journal::replication::GatewayService;
 use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
 
@@ -28,8 +27,6 @@ use crate::http::stream_runtime::MovableExecutor;
 pub const STATE_PATH: &str = "/state";
 /// A [`RequestContext`] in postcard and hexadecimal.
 pub const CONTEXT_HEADER: &str = "gerrow-context";
-pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
-pub const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct RequestContext {
@@ -53,9 +50,6 @@ pub async fn serve_connections(gateway: Gateway, routes: Router) {
             async move { Ok::<_, Infallible>(reply.await.into_response()) }
         });
         let server = Builder::new(MovableExecutor)
-            .timer(TokioTimer::new())
-            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
             // Each of the other replica's clients may have one, and the probe needs another.
             .max_concurrent_streams(2 * MAX_CONNECTIONS as u32)
             .serve_connection(TokioIo::new(connection.into_byte_stream()), service);
