@@ -11,7 +11,7 @@ An audit of the crate's discarded errors found the same mistake in five more pla
 - `restore` dropped the unsent refusals of a version 1 journal, and missed that a backup needs `--segment-directory`.
 - A start took an old journal for a current one, and so imported no tokens; or it took a journal for one without a fleet ID.
 - A start took `EMFILE`, `ENFILE` and `ENOMEM` for damage, and rebuilt the journal.
-- A rebuild took a segment for empty after any error. It now loses only the pages that give `EIO`, and fails on an error that says nothing about the contents.
+- A rebuild took a segment for empty after any error. It now loses only the pages that give `EIO`, and fails on an error that says nothing about the contents. At first that included `EUCLEAN` of a corrupt inode, which an independent test showed to block the start (bug 945).
 
 **Cost.** A restore over a damaged journal reads that once more. One with a bad sector on the way to its fleet ID must be moved by hand.
 

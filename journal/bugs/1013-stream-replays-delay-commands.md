@@ -9,7 +9,7 @@ An independent test let 2,500 streams replay 20,000 commands. On three cores, MA
 - Pages have two readers of their own.
 - A stream's task, with its encoding, compression and writes, moves to a second runtime with a lower priority.
 - At most 64 of the leader's own streams ask its driver at once. A stream that has waited 1 s for a reader ends with the event `unavailable`.
-- Beyond the connection limit, 32 connections serve one `POST` or `DELETE` each.
+- Beyond the connection limit, 32 connections serve one `POST` or `DELETE` each, or a request that precedes one. An independent test found that `gerrow uplink` needs those too (bug 944).
 
 | 2,500 replays, six trials each, on a loaded machine | Fuel cut | Cancellation |
 |---|---|---|

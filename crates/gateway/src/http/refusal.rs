@@ -12,6 +12,8 @@ use tokio::time::timeout;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 4096;
+/// The requests that change something, and those that the command line or a browser sends first.
+const COMMAND_PREFIXES: [&str; 5] = ["POST ", "DELETE ", "OPTIONS ", "GET /v1/gateway ", "GET /v1/dictionary "];
 const ERROR_JSON: &str = r#"{"error":"the gateway has too many connections"}"#;
 
 /// Replies when it is dropped with its stream, so also if a later refusal ends its wait for the request.
@@ -38,14 +40,14 @@ impl Drop for PendingReply<'_> {
     }
 }
 
-/// Returns the connection of a request that changes something, with one of `reserved_permits`, and refuses any other.
+/// Returns the connection of a request in [`COMMAND_PREFIXES`], with one of `reserved_permits`, and refuses any other.
 pub async fn refuse_unless_command(
     mut stream: TcpStream,
     reserved_permits: Arc<Semaphore>,
 ) -> Option<(TcpStream, OwnedSemaphorePermit)> {
     let mut reply = PendingReply { stream: Some(&stream), request: vec![0; MAX_REQUEST_BYTES] };
     let _ = timeout(REQUEST_TIMEOUT, stream.peek(&mut reply.request)).await;
-    let is_command = reply.request.starts_with(b"POST ") || reply.request.starts_with(b"DELETE ");
+    let is_command = COMMAND_PREFIXES.iter().any(|prefix| reply.request.starts_with(prefix.as_bytes()));
     let permit = is_command.then(|| reserved_permits.try_acquire_owned().ok()).flatten();
     reply.stream.take_if(|_| permit.is_some());
     drop(reply);

@@ -168,19 +168,19 @@ fn stream_goes_on_while_the_threads_of_the_commands_are_blocked() {
 fn submission_and_cancellation_are_served_beyond_the_connection_limit() {
     let runtime = Runtime::new().unwrap();
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, methods) = (listener.local_addr().unwrap(), ["GET", "POST", "DELETE"]);
+    let (address, methods) = (listener.local_addr().unwrap(), ["GET /", "POST /", "DELETE /", "GET /v1/gateway"]);
     // Each request is complete before its connection is accepted.
     let streams = methods.map(|method| {
         let mut stream = std::net::TcpStream::connect(address).unwrap();
         stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        stream.write_all(format!("{method} / HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes()).unwrap();
+        stream.write_all(format!("{method} HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes()).unwrap();
         stream
     });
     listener.set_nonblocking(true).unwrap();
     let router = Router::new().fallback(async || "");
     runtime.spawn(async { accept_connections(TcpListener::from_std(listener).unwrap(), router, 0).await });
     let statuses = streams.map(|stream| std::io::read_to_string(stream).unwrap()[9..12].to_owned());
-    assert_eq!(statuses, ["503", "200", "200"]);
+    assert_eq!(statuses, ["503", "200", "200", "200"]);
 }
 
 #[test]

@@ -80,11 +80,11 @@ pub struct SealedFile {
     pub byte_count: u64,
 }
 
-/// A lack of descriptors or of permissions says nothing about the file.
+/// A lack of descriptors or of permissions says nothing about the file. `EUCLEAN` and `EBADMSG` are for a corrupt inode.
 fn convert_error(path: &Path, error: io::Error) -> anyhow::Error {
     let message = format!("cannot read {}: {error}", path.display());
     let is_lost = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
-        || Errno::from_io_error(&error) == Some(Errno::IO);
+        || matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG));
     if is_lost { Damage(message).into() } else { anyhow::Error::from(error).context(message) }
 }
 
@@ -192,5 +192,16 @@ impl FileWriter {
         File::open(&self.directory)?.sync_all()?;
         super::replace_cached_catalog(None);
         Ok(SealedFile { name, byte_count: self.hasher.count() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn corrupt_inode_is_damage_and_a_lack_of_descriptors_is_not() {
+        let is_damage = |errno: Errno| convert_error(Path::new("file"), errno.into()).is::<Damage>();
+        assert_eq!([Errno::UCLEAN, Errno::BADMSG, Errno::MFILE].map(is_damage), [true, true, false]);
     }
 }
