@@ -10,6 +10,7 @@ use gerrow_law::discrete::{DiscreteActuation, DiscreteReply, DiscreteRequest, Ex
 use gerrow_law::{ChainRecordId, FRAME_NS, Frame, MemoryId, Sequence};
 use gerrow_record::{Event, Process};
 
+use super::forwarding::SentCommands;
 use super::messages::{CommandResult, ServerStatus};
 use crate::built_in::is_provisional;
 use crate::stored::{create_applied_kind, insert_outcome};
@@ -80,6 +81,7 @@ pub(super) struct CommandRelay {
     /// Each with the number of its request to the server.
     forwarded: VecDeque<(u64, Process, DiscreteRequest)>,
     links: BTreeMap<Process, ActuatorLink>,
+    pub sent_commands: SentCommands,
 }
 
 impl CommandRelay {
@@ -133,7 +135,11 @@ impl CommandRelay {
         }
         let status = match result.status {
             _ if request.memory_id != memory_id => {
-                match stored.forwarding.was_never_forwarded(request.memory_id, sequence) {
+                // The running model answers for what it was sent.
+                let is_unstarted = matches!(result.status, ServerStatus::Executable | ServerStatus::Invalidated);
+                let is_unsent = sequence > stored.forwarding.forwarded_through
+                    || (is_unstarted && sequence > self.sent_commands.get_bound_except(memory_id));
+                match is_unsent && stored.forwarding.has_seen_blank(request.memory_id) {
                     true => ExecutionStatus::Invalidated,
                     false => ExecutionStatus::Unknown,
                 }

@@ -24,8 +24,36 @@ impl ForwardingLog {
         self.models.push(memory_id);
     }
 
-    pub fn was_never_forwarded(&self, memory_id: MemoryId, sequence: Sequence) -> bool {
-        sequence > self.forwarded_through && self.models.contains(&memory_id)
+    pub fn has_seen_blank(&self, memory_id: MemoryId) -> bool {
+        self.models.contains(&memory_id)
+    }
+}
+
+/// What has really been sent for execution. `ForwardingLog::forwarded_through` also counts the running model's commands,
+/// and those that missed their window during the barrier.
+#[derive(Clone, Default)]
+pub(super) struct SentCommands {
+    /// The model that this boot last sent a command to, and the highest of its commands.
+    latest: Option<(MemoryId, Sequence)>,
+    /// Bounds those of the other models, and all that another boot may have sent.
+    earlier_through: Sequence,
+}
+
+impl SentCommands {
+    pub fn inherit_log(&mut self, log: &ForwardingLog) {
+        self.earlier_through = self.earlier_through.max(log.forwarded_through);
+    }
+
+    pub fn add_command(&mut self, memory_id: MemoryId, sequence: Sequence) {
+        self.earlier_through = self.get_bound_except(memory_id);
+        let own = self.latest.filter(|(id, _)| *id == memory_id);
+        self.latest = Some((memory_id, own.map_or(sequence, |(_, highest)| highest.max(sequence))));
+    }
+
+    /// No higher command was sent to any model but `memory_id`.
+    pub fn get_bound_except(&self, memory_id: MemoryId) -> Sequence {
+        let other = self.latest.filter(|(id, _)| *id != memory_id);
+        other.map_or(self.earlier_through, |(_, sequence)| sequence.max(self.earlier_through))
     }
 }
 

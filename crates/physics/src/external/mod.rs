@@ -194,6 +194,7 @@ impl Physics for ExternalPhysics {
         if freshness == StoredFreshness::Unproven {
             self.stored.forwarding = <_>::default();
         }
+        self.relay.sent_commands.inherit_log(&self.stored.forwarding);
         // P2: built-in devices that continue these memories must not deny what a server has executed since.
         for memory in self.stored.devices.values_mut() {
             (memory.memory_id, memory.sealed_ids) = (MemoryId::NONE, <_>::default());
@@ -254,6 +255,7 @@ impl Physics for ExternalPhysics {
                     self.barrier.held_request = Some((actuator, request.clone()));
                     return;
                 }
+                self.relay.sent_commands.add_command(model.memory_id, sequence);
                 self.relay.add_actuation(actuator, sequence, actuation, call.time.host_ns);
                 Operation::Execute {
                     command_id: actuation.command_id.clone(),
@@ -295,5 +297,6 @@ impl Physics for ExternalPhysics {
 
     fn adopt_merged(&mut self, merged: StoredPhysics) {
         self.stored = StoredPhysics { step: self.stored.step, ..merged };
+        self.relay.sent_commands.inherit_log(&self.stored.forwarding);
     }
 }

@@ -1,9 +1,10 @@
 //! Restarts of the airframe and of a physics server, and lost and invalid replies.
 
-use gerrow_law::create_reference_law;
+use gerrow_law::discrete::DiscreteOperation;
+use gerrow_law::{MemoryId, create_reference_law};
 use gerrow_physics::PhysicsSetup;
 use gerrow_physics::external::{PhysicsReply, ReplyError};
-use gerrow_record::Event;
+use gerrow_record::{Event, Process, Sequence};
 use serde_json::{Value, json};
 
 use super::*;
@@ -85,6 +86,33 @@ fn p2_command_that_was_never_forwarded_is_denied_after_the_server_s_machine_lose
         flight.world.server.discard_model();
         restart_airframe(&mut flight, Restart::KeptDisk);
         assert_eq!(flight.wait_for_status(300), expected, "{placement:?}, {is_forwarded}");
+    }
+}
+
+/// Bug 953.
+#[test]
+fn p2_command_that_the_lost_model_never_got_is_denied_after_an_effect_in_the_next() {
+    for (is_sent, has_restart, expected) in [(false, false, Invalidated), (true, false, Unknown), (true, true, Unknown)]
+    {
+        let mut flight = start_flight(0, SEPARATE_HOST, External);
+        flight.expiry_probability = 0.0;
+        let memory_id = flight.call_device(Process::CARGO, MemoryId::NONE, DiscreteOperation::Query).memory_id;
+        if is_sent {
+            flight.actuate_command(RELEASE_CARGO);
+            flight.advance_until(|flight| !flight.world.get_effects().is_empty());
+        } else {
+            flight.submit_command(RELEASE_CARGO);
+        }
+        flight.world.server_replies.clear();
+        flight.world.server.discard_model();
+        flight.submit_command(RELEASE_CARGO);
+        if has_restart {
+            restart_airframe(&mut flight, Restart::KeptDisk);
+        }
+        assert!(matches!(flight.wait_for_status(1000), Executed { .. }), "{is_sent}, {has_restart}");
+        let reply =
+            flight.call_device_with_sequence(Process::CARGO, memory_id, Sequence(1), DiscreteOperation::Invalidate);
+        assert_eq!(reply.status, expected, "is_sent {is_sent}, has_restart {has_restart}");
     }
 }
 

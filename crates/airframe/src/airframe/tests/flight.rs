@@ -117,8 +117,18 @@ impl Flight {
         memory_id: MemoryId,
         operation: DiscreteOperation,
     ) -> DiscreteReply {
+        self.call_device_with_sequence(actuator, memory_id, Sequence(0), operation)
+    }
+
+    pub fn call_device_with_sequence(
+        &mut self,
+        actuator: Process,
+        memory_id: MemoryId,
+        sequence: Sequence,
+        operation: DiscreteOperation,
+    ) -> DiscreteReply {
         let id = RequestId { boot: [2; 8], number: self.world.now_ns as u64 };
-        let request = DiscreteRequest { id, slot_version: <_>::default(), memory_id, sequence: Sequence(0), operation };
+        let request = DiscreteRequest { id, slot_version: <_>::default(), memory_id, sequence, operation };
         let send_request = |_| {
             self.world.call_airframe(|airframe, now_ns| airframe.handle_request(now_ns, actuator, &request));
             self.world.advance_step();
