@@ -7,3 +7,5 @@ An independent test sent three signed ones back to back, each to three replicas.
 **Fix.** While a change of the parameters is open, the leader defers the next without using its timestamp. The port repeats it every 20 ms, for at most its time to live.
 
 **Test.** `test_burst_to_all_replicas_sets_every_parameter`.
+
+**Regression.** The fix caused [bug 996](996-parameter-superseded-by-another.md).

@@ -9,3 +9,5 @@ An independent test cancelled gateway 1's command through gateway 0, just after 
 **Limit.** An ID without a prefix still waits. So does a client with a token while the gateway that it asks has no majority.
 
 **Test.** `test_command_is_found_by_its_prefix_while_this_gateway_has_no_leader`.
+
+**Regression.** The fix caused [bug 995](995-old-gateway-answers-after-a-transfer.md).

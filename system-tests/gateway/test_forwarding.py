@@ -9,6 +9,7 @@ import time
 
 from launcher import CreateFleet, Topology, wait_until
 from launcher.api import Api
+from launcher.changes import run_change
 from launcher.network import delay_packets
 from launcher.topology import HTTP_PORT
 
@@ -171,6 +172,16 @@ def test_large_page_does_not_break_a_narrow_link(start_fleet: CreateFleet) -> No
         wait_until(lambda: list_numbers(first.api) == [0, 1], "the gateways are connected")
         page = first.api.get_json("/v1/commands?limit=500", 30)
     assert (page.get("unreachable_gateways"), len(page["commands"])) == (None, 500)
+
+
+def test_gateway_of_the_prefix_does_not_answer_for_a_transferred_aircraft(start_fleet: CreateFleet) -> None:
+    """Bug 995."""
+    fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=2, gateway_count=2))
+    source, target = fleet.replicas
+    command_id = source.api.get_json("/v1/gateway")["id_prefix"] + "drop"
+    source.api.execute_command(command_id, "release-cargo")
+    run_change(fleet, "transfer", "0", "--to-gateway=1")
+    assert {target.api.cancel_command(command_id).status for _ in range(100)} == {409}
 
 
 def test_forwarded_request_that_is_withdrawn_while_held_is_not_stored(start_fleet: CreateFleet) -> None:

@@ -1,6 +1,7 @@
 """Signed changes of parameters at several replicas, on the aircraft of tests/support/courier.rs."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -28,3 +29,25 @@ def test_burst_to_all_replicas_sets_every_parameter(start_fleet: CreateFleet) ->
             client.send_datagram(machine, datagram)
     wait_until(lambda: len(fleet.api.list_commands(state="executed")) == 5, "five commands have executed")
     assert fleet.api.list_commands()[0]["value"] == {"mass": 500, "elevation": 700, "lost_link_timeout": 60}
+
+
+def test_deferred_change_is_not_superseded_by_that_of_another_parameter(start_fleet: CreateFleet) -> None:
+    """Bug 996. The deferred frames reach the leader in any order."""
+    topology = Topology(onboard_count=1, ground_count=3, replica_count=3, has_mavlink=True, has_mavlink_signing=True)
+    fleet, names = start_fleet(topology), [b"MASS", b"ELEVATION", b"LOST_LINK_TIM~01"]
+    clients = [Client(is_signed=True, system_id=250 + index) for index in range(3)]
+
+    def count_commands(state: str) -> int:
+        return len(fleet.api.list_commands(state=state))
+
+    for round_index in range(10):
+        values = [500 + round_index, 700 + round_index, 40 + round_index]
+        for client, machine, name, value in zip(clients, fleet.replicas, names, values, strict=True):
+            message = client.protocol.param_set_encode(1, 1, name, value, mavlink.MAV_PARAM_TYPE_REAL32)
+            client.send_datagram(machine, client.encode_message(message))
+            time.sleep(0.008)
+        wait_until(
+            lambda count=3 * (round_index + 1): count_commands("executed") + count_commands("refused") == count,
+            "each change has an outcome",
+        )
+        assert count_commands("refused") == 0

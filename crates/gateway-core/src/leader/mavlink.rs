@@ -78,13 +78,13 @@ impl<R: Requester> Leader<R> {
                 });
             }
             Decision::Hold => return Ok(Progress::Held(HoldCause::Recovery)),
-            Decision::Submit { spec, table, operator, issued_at_ms } => SubmitRequest {
+            Decision::Submit { spec, table, operator, received_at_ms, issued_at_ms } => SubmitRequest {
                 aircraft,
                 spec,
                 table,
-                ttl_ms: DEFAULT_TTL_MS,
+                ttl_ms: DEFAULT_TTL_MS - (issued_at_ms - received_at_ms) as u32,
                 issued_at_ms: Some(issued_at_ms),
-                received_at_ms: issued_at_ms,
+                received_at_ms,
                 operator,
                 slot_policy: SlotPolicy::Reject,
                 interface: Interface::Mavlink,

@@ -3,6 +3,7 @@
 mod frames;
 mod history;
 mod journal;
+mod parameter_order;
 mod rules;
 mod settings;
 mod tickets;
@@ -21,6 +22,7 @@ use rand::rngs::StdRng;
 use self::frames::{FrameLog, FrameState};
 use self::history::History;
 pub use self::journal::{CommandJournal, CommandSummary, HistoryState};
+use self::parameter_order::ParameterOrder;
 use self::rules::{MAX_LINK_DELAY_MS, Rules, Verdict};
 use self::tickets::Tickets;
 pub use self::tickets::format_tickets_key;
@@ -33,12 +35,14 @@ use crate::request::{Request, iter_ticket_actions};
 #[must_use]
 pub enum Decision {
     Respond(LeaderResponse),
-    /// The gateway submits this before any other command, with the default time to live. It repeats the request after the
-    /// commit, or instead of repeating a submission that it holds.
+    /// The gateway submits this before any other command, with the default time to live from `received_at_ms`. It repeats
+    /// the request after the commit, or instead of repeating a submission that it holds.
     Submit {
         spec: CommandSpec,
         table: Option<TableContent>,
         operator: String,
+        received_at_ms: u64,
+        /// Less than the default time to live after `received_at_ms`, and not before it.
         issued_at_ms: u64,
     },
     /// The gateway repeats the request when [`HistoryState::Fetching`] may have ended.
@@ -50,6 +54,7 @@ struct AircraftState {
     history: History,
     tickets: Tickets,
     frames: FrameLog,
+    parameter_order: ParameterOrder,
 }
 
 #[derive(Clone)]
@@ -141,7 +146,12 @@ impl Interpreter {
                 }
                 let random = StdRng::from_rng(&mut self.random);
                 let tickets = Tickets::load_tickets(journal, &history, aircraft, self.journal_id, random)?;
-                entry.insert(AircraftState { history, tickets, frames: FrameLog::default() })
+                entry.insert(AircraftState {
+                    history,
+                    tickets,
+                    frames: FrameLog::default(),
+                    parameter_order: ParameterOrder::default(),
+                })
             }
         })
     }
@@ -187,7 +197,14 @@ impl Interpreter {
             (Verdict::Submit(spec), None) => {
                 state.frames.set_state(index, FrameState::Submitting(spec.id.clone()));
                 let operator = format_operator(frame.sender, frame.address.ip());
-                return Ok(Decision::Submit { spec, table: None, operator, issued_at_ms: frame.arrival_unix_ms });
+                let received_at_ms = frame.arrival_unix_ms;
+                return Ok(Decision::Submit {
+                    spec,
+                    table: None,
+                    operator,
+                    received_at_ms,
+                    issued_at_ms: received_at_ms,
+                });
             }
         };
         Ok(Decision::Respond(state.finish_frame(journal, frame, index, reply, now_ns)))

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::history::History;
 use super::rules::MAX_LINK_DELAY_MS;
-use super::{CommandJournal, Decision, HistoryState, Interpreter};
+use super::{AircraftState, CommandJournal, Decision, HistoryState, Interpreter};
 use crate::forwarding::{CommandResult, FrameOrder, LeaderResponse, Reply, SettingChange, SettingFrame};
 use crate::ids::{format_operator, format_setpoint_id, format_setpoint_suffix};
 use crate::mission_items::RouteLayout;
@@ -135,15 +135,25 @@ impl Interpreter {
             Ok(converted) => converted,
             Err(reply) => return Ok(Decision::Respond(respond_with(reply))),
         };
-        let history = &self.load_aircraft(journal, frame.aircraft)?.history;
+        let (id, received_at_ms) = (format_setpoint_id(self.journal_id, frame.id), frame.arrival_unix_ms);
+        let AircraftState { history, parameter_order, .. } = self.load_aircraft(journal, frame.aircraft)?;
         if let Some(response) = answer_retransmission(history, action, frame, value) {
             return Ok(Decision::Respond(response));
         }
+        let issued_at_ms = match frame.change {
+            SettingChange::Route(_) => received_at_ms,
+            SettingChange::Parameter { index, .. } => {
+                let commands =
+                    history.iter_commands(action).map(|command| (&command.spec.id, command.acceptance_unix_ms));
+                parameter_order.assign_issue_time(commands, &id, index, received_at_ms)
+            }
+        };
         Ok(Decision::Submit {
-            spec: CommandSpec { id: format_setpoint_id(self.journal_id, frame.id), action, value },
+            spec: CommandSpec { id, action, value },
             table,
             operator: format_operator(frame.sender, frame.address.ip()),
-            issued_at_ms: frame.arrival_unix_ms,
+            received_at_ms,
+            issued_at_ms,
         })
     }
 }

@@ -7,21 +7,23 @@ use axum::response::Response;
 use futures_util::future::FusedFuture;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
-use gerrow_api::OtherGateway;
+use gerrow_api::{Command, OtherGateway};
 
 use super::{BufferedRequest, Forwarder};
 
 impl Forwarder {
     /// The reply is 404 only if every gateway says so. This gateway's own command takes precedence, unless the ID has the
-    /// `id_prefix` of another that has the command too.
+    /// `id_prefix` of another that has the command too, and serves its aircraft.
     pub(super) async fn forward_to_command(&self, request: BufferedRequest) -> Response {
         let mut lookup = request.clone().replace_parameter("wait_ms", None::<u64>);
         lookup.parts.method = Method::GET;
         let lookup = &lookup;
         let look_up = |index| async move { (index, self.send_request(index, lookup.clone()).await) };
         let look_up_by_prefix = async {
-            let (index, response) = look_up(self.find_prefix_owner(&request)?).await;
-            (response.status() == StatusCode::OK).then_some(index)
+            let index = self.find_prefix_owner(&request)?;
+            let command: Command = self.fetch_json(index, lookup.clone()).await.ok()?;
+            // A gateway keeps the rows of an aircraft that it has transferred.
+            (self.find_known_owner(command.aircraft) == Some(index)).then_some(index)
         };
         // This gateway may be recovering, or have no leader.
         let mut by_prefix = pin!(look_up_by_prefix.fuse());

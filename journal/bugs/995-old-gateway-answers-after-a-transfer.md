@@ -1,0 +1,11 @@
+# After a transfer, a cancellation randomly got 404
+
+An independent test cancelled an executed release at the aircraft's new gateway. The ID had the old gateway's `id_prefix`. 94 of 300 replies were 404 instead of 409.
+
+**Cause.** The fix of bug 989 raced the own reply against the gateway of the prefix. That one keeps the transferred rows, so it answered the look-up with 200, and the cancellation with 404.
+
+**Fix.** The gateway of the prefix takes precedence only if it serves the command's aircraft.
+
+**Limit.** If two gateways have one ID for different aircraft (bug 140), a look-up still finds either.
+
+**Test.** `test_gateway_of_the_prefix_does_not_answer_for_a_transferred_aircraft`.
