@@ -89,6 +89,8 @@ pub struct GroupView {
     awaited_peers: Vec<usize>,
     /// False after a start, while this machine's wall clock may still be corrected by the peers'.
     has_common_clock: bool,
+    /// False while `has_common_clock` is set only because the wait for the median timed out.
+    has_median_clock: bool,
     /// What the round trip to the peers adds to each timeout. It is zero on a local network.
     timeout_extension: Duration,
 }
@@ -106,13 +108,14 @@ impl GroupView {
             boots: Vec::new(),
             awaited_peers: Vec::new(),
             has_common_clock: replica_count == 1,
+            has_median_clock: replica_count == 1,
             timeout_extension: Duration::ZERO,
         }
     }
 
     #[cfg(any(test, feature = "test-support"))]
     pub fn create_before_clock_readings(&self) -> Self {
-        Self { leader: None, has_common_clock: false, ..self.clone() }
+        Self { leader: None, has_common_clock: false, has_median_clock: false, ..self.clone() }
     }
 
     fn change_leader(&mut self, leader: Option<Leader>) {
@@ -385,8 +388,14 @@ impl Group {
 
     /// Returns why this replica has only its machine's clock, if it has.
     pub fn find_clock_error(&self) -> Option<ApiError> {
-        let has_common_clock = self.view.borrow().has_common_clock;
-        (!has_common_clock).then(|| self.describe_outage())
+        let GroupView { has_median_clock, leader, .. } = *self.view.borrow();
+        (!has_median_clock).then(|| match leader {
+            None => self.describe_outage(),
+            Some(_) => ApiError::Unavailable(
+                "this replica lacks the median clock; synchronize the replicas' clocks, or start the third replica"
+                    .into(),
+            ),
+        })
     }
 
     pub async fn wait_for_common_clock(&self) -> Result<(), ApiError> {

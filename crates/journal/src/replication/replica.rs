@@ -58,6 +58,8 @@ pub struct Echo {
     /// Each message that was sent before this time has arrived, or is lost.
     pub sent_ns: i64,
     pub round_trip_ns: i64,
+    /// The delay from the peer to this replica, plus the offset between their monotonic clocks.
+    pub return_delay_ns: i64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -203,7 +205,11 @@ impl Replica {
 
     pub fn find_echo(&self, index: usize) -> Option<Echo> {
         let (status, received_ns) = self.peers[index].status?;
-        status.echoed_ns.map(|sent_ns| Echo { sent_ns, round_trip_ns: received_ns - sent_ns })
+        status.echoed_ns.map(|sent_ns| Echo {
+            sent_ns,
+            round_trip_ns: received_ns - sent_ns,
+            return_delay_ns: received_ns - status.sent_ns,
+        })
     }
 
     /// Returns the time before which a peer supports no other leader.

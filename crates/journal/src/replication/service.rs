@@ -26,7 +26,7 @@ use crate::inbox::{InboxSender, Input, Relay, Request};
 use crate::{StoredLog, read_unix_time_us};
 
 const CLOCK_READING_INTERVAL_NS: i64 = 8 * TICK_NS;
-/// How long a leader waits for the clock of the other peer, which may be down.
+/// How long a replica that has a leader waits for the clock of the other peer, which may be down.
 const PEER_CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PASS_EVENTS: usize = 1024;
 
@@ -218,21 +218,17 @@ impl Service {
         self.send_withdrawals();
         self.received_calls.remove_answered_calls();
         let has_median = self.peer_clocks.publish_correction();
-        let is_leader = self.leader.is_some_and(|leader| leader.index == self.config.index);
-        // A follower that gets readings waits for the leader's clock.
-        let may_use_own_clock = is_leader || self.peer_clocks.count_heard_peers() == 0;
         self.links.view.send_if_modified(|view| {
-            let is_overdue =
-                may_use_own_clock && view.leader.is_some() && view.change_time.elapsed() > PEER_CLOCK_TIMEOUT;
+            view.has_median_clock |= has_median;
+            let is_overdue = view.leader.is_some() && view.change_time.elapsed() > PEER_CLOCK_TIMEOUT;
             (has_median || is_overdue) && !std::mem::replace(&mut view.has_common_clock, true)
         });
         if now_ns >= self.next_clock_reading_ns {
             self.next_clock_reading_ns = now_ns + CLOCK_READING_INTERVAL_NS;
-            let has_common_clock = self.links.view.borrow().has_common_clock;
-            let reference_correction_ns = self.peer_clocks.find_reference_correction_ns(is_leader && has_common_clock);
             for receiver in (0..self.config.replica_count).filter(|&index| index != self.config.index) {
                 let Some(earliest_ns) = self.replica.convert_to_peer_ns(receiver, now_ns) else { continue };
-                let reading = ClockReading { unix_ns: read_machine_time_ns(), earliest_ns, reference_correction_ns };
+                let third_unix_bounds_ns = self.peer_clocks.find_third_unix_bounds_ns(receiver, now_ns);
+                let reading = ClockReading { unix_ns: read_machine_time_ns(), earliest_ns, third_unix_bounds_ns };
                 self.links.transport.send_message(receiver, PeerMessage::Clock(reading));
             }
         }

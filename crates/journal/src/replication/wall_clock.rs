@@ -3,8 +3,8 @@
 //! A time to live starts on the clock of one replica and is judged by another, so a replica whose clock differs from both
 //! peers' uses the nearer of theirs. As for frame time, a reading is an interval that a delay only widens.
 //!
-//! A replica that has heard only one peer adopts that peer's common clock, if the peer is a *reference*: one that has heard
-//! both others, or else the leader.
+//! A replica that has heard only one peer gets the third machine's clock from that peer. Readings never include a
+//! correction, so no error feeds back.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 const MAX_WIDTH_NS: i64 = 1000 * MILLISECOND_NS;
 /// Smaller differences are left alone, so that jitter moves no clock.
 const TOLERANCE_NS: i64 = 10 * MILLISECOND_NS;
+/// The median lies between any two clocks, so either of two that differ by at most this much is taken for it.
+const MAX_AGREEMENT_DISTANCE_NS: i64 = 100 * MILLISECOND_NS;
 
 /// A process runs one replica.
 static CORRECTION_NS: AtomicI64 = AtomicI64::new(0);
@@ -47,48 +49,49 @@ pub struct ClockReading {
     pub unix_ns: i64,
     /// A time on the receiver's monotonic clock that is not after the reading.
     pub earliest_ns: i64,
-    /// What the sender adds to `unix_ns`, if it is a reference.
-    pub reference_correction_ns: Option<i64>,
+    /// The bounds of the third machine's clock at the reading, if the sender has any.
+    pub third_unix_bounds_ns: Option<(i64, i64)>,
 }
 
 #[derive(Default)]
 pub struct PeerClocks {
     /// By replica index: the bounds of its Unix time minus this machine's monotonic time. They outlast the peer's failure.
     bounds_ns: [Option<(i64, i64)>; 3],
-    /// Likewise for the common time of a reference.
-    reference_bounds_ns: [Option<(i64, i64)>; 3],
+    /// Likewise for the peer that has not been heard: as the other peer relayed them, or else this machine's clock at the
+    /// time when the other peer agreed with it.
+    third_bounds_ns: Option<(i64, i64)>,
     correction_ns: i64,
 }
 
 impl PeerClocks {
     pub fn handle_reading(&mut self, sender: usize, reading: ClockReading, now_ns: i64) {
-        let ClockReading { unix_ns, earliest_ns, reference_correction_ns } = reading;
+        let ClockReading { unix_ns, earliest_ns, third_unix_bounds_ns } = reading;
         if (now_ns - MAX_WIDTH_NS..=now_ns).contains(&earliest_ns) {
-            let compute_bounds_ns =
-                |correction_ns| (unix_ns + correction_ns - now_ns, unix_ns + correction_ns - earliest_ns);
-            self.bounds_ns[sender] = Some(compute_bounds_ns(0));
-            self.reference_bounds_ns[sender] = reference_correction_ns.map(compute_bounds_ns);
+            let convert_bounds_ns = |(low, high)| (low - now_ns, high - earliest_ns);
+            self.bounds_ns[sender] = Some(convert_bounds_ns((unix_ns, unix_ns)));
+            // Each relay widens the bounds, so those that the peer got from this replica never replace their source.
+            let candidates = self.third_bounds_ns.into_iter().chain(third_unix_bounds_ns.map(convert_bounds_ns));
+            self.third_bounds_ns = candidates.min_by_key(|(low, high)| high - low);
         }
     }
 
-    pub fn count_heard_peers(&self) -> usize {
-        self.bounds_ns.iter().flatten().count()
+    /// Returns the `third_unix_bounds_ns` of a reading for `receiver` at the monotonic time `now_ns`.
+    pub fn find_third_unix_bounds_ns(&self, receiver: usize, now_ns: i64) -> Option<(i64, i64)> {
+        let heard_bounds_ns = (0..3).filter(|&index| index != receiver).find_map(|index| self.bounds_ns[index]);
+        heard_bounds_ns.or(self.third_bounds_ns).map(|(low, high)| (low + now_ns, high + now_ns))
     }
 
-    /// Returns the `reference_correction_ns` of this replica's readings. `is_leader` implies that it has a common clock.
-    pub fn find_reference_correction_ns(&self, is_leader: bool) -> Option<i64> {
-        (is_leader || self.count_heard_peers() >= 2).then_some(self.correction_ns)
-    }
-
-    /// Returns the bounds of the common clock, if the peers' readings give any.
+    /// Returns the bounds of the median, if both other machines' clocks are known.
     fn find_common_bounds_ns(&self) -> Option<(i64, i64)> {
-        let mut peers = self.bounds_ns.into_iter().flatten();
-        let both = peers.next().zip(peers.next()).map(|(first, second)| (first.0.min(second.0), first.1.max(second.1)));
-        both.or_else(|| self.reference_bounds_ns.into_iter().flatten().next())
+        let mut peers = self.bounds_ns.into_iter().flatten().chain(self.third_bounds_ns);
+        peers.next().zip(peers.next()).map(|(first, second)| (first.0.min(second.0), first.1.max(second.1)))
     }
 
     /// `own_ns` is this machine's Unix time minus its monotonic time.
     fn update_correction_ns(&mut self, own_ns: i64) -> i64 {
+        if self.find_common_bounds_ns().is_none() && self.has_median(own_ns) {
+            self.third_bounds_ns = Some((own_ns, own_ns));
+        }
         let needed_ns = self.find_common_bounds_ns().map_or(0, |(low, high)| own_ns.clamp(low, high) - own_ns);
         if needed_ns.abs() <= TOLERANCE_NS {
             self.correction_ns = 0;
@@ -98,11 +101,11 @@ impl PeerClocks {
         self.correction_ns
     }
 
-    /// Returns whether the median is known: from both peers, from a reference, or from one that agrees with `own_ns`.
+    /// Returns whether the median is known: from both other clocks, or from one that agrees with `own_ns`.
     fn has_median(&self, own_ns: i64) -> bool {
         let mut peers = self.bounds_ns.into_iter().flatten();
         self.find_common_bounds_ns().is_some()
-            || peers.any(|(low, high)| (low - TOLERANCE_NS..=high + TOLERANCE_NS).contains(&own_ns))
+            || peers.any(|(low, high)| (own_ns.clamp(low, high) - own_ns).abs() <= MAX_AGREEMENT_DISTANCE_NS)
     }
 
     /// Returns whether the common clock is now known to be the median.
@@ -123,7 +126,7 @@ mod tests {
     use super::*;
 
     fn create_reading(unix_ns: i64, earliest_ns: i64) -> ClockReading {
-        ClockReading { unix_ns, earliest_ns, reference_correction_ns: None }
+        ClockReading { unix_ns, earliest_ns, third_unix_bounds_ns: None }
     }
 
     /// Returns the common time of the replica `own_index`, when the machines' clocks show `times_ms`.
@@ -152,22 +155,41 @@ mod tests {
         assert!(clocks.has_median(0));
     }
 
-    /// Bug 1042. The peer's machine shows 90 s, and the restarted replica's shows 0.
-    #[test]
-    fn replica_with_one_peer_adopts_its_median_or_the_leaders_clock() {
-        let peer_ns = 90_000 * MILLISECOND_NS;
-        for (heard_count, is_leader, expected_ms) in [(2, false, Some(5000)), (1, true, Some(90_000)), (1, false, None)]
-        {
-            let (mut peer_clocks, mut clocks) = (PeerClocks::default(), PeerClocks::default());
-            for (index, time_ms) in [(0, 0), (2, 5000)].into_iter().take(heard_count) {
-                peer_clocks.handle_reading(index, create_reading(time_ms * MILLISECOND_NS, 0), 0);
-            }
-            peer_clocks.update_correction_ns(peer_ns);
-            let reference_correction_ns = peer_clocks.find_reference_correction_ns(is_leader);
-            clocks.handle_reading(1, ClockReading { reference_correction_ns, ..create_reading(peer_ns, 0) }, 0);
-            let time_ms = clocks.update_correction_ns(0) / MILLISECOND_NS;
-            assert_eq!(clocks.has_median(0).then_some(time_ms), expected_ms);
+    /// Exchanges readings between the replicas 0 and 1, whose machines show `times_ms`. Returns their medians.
+    fn exchange_readings(clocks: &mut [PeerClocks; 2], times_ms: [i64; 2]) -> [Option<i64>; 2] {
+        let times_ns = times_ms.map(|time_ms| time_ms * MILLISECOND_NS);
+        for (sender, receiver) in [(0, 1), (1, 0), (0, 1), (1, 0)] {
+            let third_unix_bounds_ns = clocks[sender].find_third_unix_bounds_ns(receiver, 0);
+            let reading = ClockReading { third_unix_bounds_ns, ..create_reading(times_ns[sender], 0) };
+            clocks[receiver].handle_reading(sender, reading, 0);
+            clocks[receiver].update_correction_ns(times_ns[receiver]);
         }
+        [0, 1].map(|index| {
+            let time_ms = (times_ns[index] + clocks[index].correction_ns) / MILLISECOND_NS;
+            clocks[index].has_median(times_ns[index]).then_some(time_ms)
+        })
+    }
+
+    /// Bugs 1042 and 911. Replica 2 is down, and only replica 0 has heard it.
+    #[test]
+    fn median_outlasts_a_rolling_restart_with_one_replica_down() {
+        for times_ms in [[5000, 0], [5000, 90_000], [0, 90_000], [90_000, 0]] {
+            let mut clocks = <[PeerClocks; 2]>::default();
+            clocks[0].handle_reading(2, create_reading(5000 * MILLISECOND_NS, 0), 0);
+            for restarted_index in [1, 0, 1, 0] {
+                clocks[restarted_index] = PeerClocks::default();
+                assert_eq!(exchange_readings(&mut clocks, times_ms), [Some(5000); 2], "{times_ms:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn two_replicas_have_no_median_until_they_have_agreed() {
+        let mut clocks = <[PeerClocks; 2]>::default();
+        assert_eq!(exchange_readings(&mut clocks, [5000, 90_000]), [None; 2]);
+        assert_eq!(exchange_readings(&mut clocks, [5000, 5000]), [Some(5000); 2]);
+        clocks[1] = PeerClocks::default();
+        assert_eq!(exchange_readings(&mut clocks, [5000, 90_000]), [Some(5000); 2]);
     }
 
     #[test]

@@ -12,11 +12,20 @@ const REFRESH_INTERVAL_NS: i64 = 400 * MILLISECOND_NS;
 /// Relays for 20 s. Returns the longest delay of a message beyond the link's latency, and the longest time between two
 /// statuses of one aircraft in the second half.
 fn measure_relay_ms(aircraft_count: u32, rate_kbit_s: i64, round_trip_ms: i64) -> (i64, i64) {
+    measure_jittered_relay_ms(aircraft_count, rate_kbit_s, round_trip_ms, 0)
+}
+
+/// Like [`measure_relay_ms`], with a random delay of up to `jitter_ms` added in each direction.
+fn measure_jittered_relay_ms(aircraft_count: u32, rate_kbit_s: i64, round_trip_ms: i64, jitter_ms: i64) -> (i64, i64) {
     let mut simulation = start_distant_group(1, round_trip_ms);
     let ([leader, follower, _], mut relay) = (simulation.find_roles(), StatusRelay::default());
     let (start_ns, status) = (simulation.now_ns, create_healthy_status());
     let (mut sent_times_ns, mut max_delay_ns, mut max_interval_ns) = (vec![start_ns; aircraft_count as usize], 0, 0);
     for step in 0..20_000 * MILLISECOND_NS / STEP_NS {
+        if jitter_ms > 0 {
+            simulation.latency_ns =
+                (round_trip_ms / 2 + simulation.random.random_range(0..=jitter_ms)) * MILLISECOND_NS;
+        }
         simulation.run_step();
         let (now_ns, step_count) = (simulation.now_ns, REFRESH_INTERVAL_NS / STEP_NS);
         for aircraft in
@@ -55,5 +64,14 @@ fn wide_link_carries_every_status() {
     for round_trip_ms in [0, 400] {
         let (_, interval_ms) = measure_relay_ms(2000, 1_000_000, round_trip_ms);
         assert!(interval_ms <= 450, "round trip {round_trip_ms} ms: {interval_ms} ms between two statuses");
+    }
+}
+
+/// Bug 912.
+#[test]
+fn wide_link_with_jitter_carries_every_status() {
+    for (round_trip_ms, jitter_ms) in [(100, 100), (0, 50), (0, 100), (0, 200), (20, 30), (300, 50)] {
+        let (_, interval_ms) = measure_jittered_relay_ms(400, 1_000_000, round_trip_ms, jitter_ms);
+        assert!(interval_ms <= 800, "round trip {round_trip_ms} ms, jitter {jitter_ms} ms: interval {interval_ms} ms");
     }
 }
