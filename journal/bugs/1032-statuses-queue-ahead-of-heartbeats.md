@@ -20,4 +20,6 @@ With real processes on a heavily loaded machine, one run each, 20 aircraft that 
 
 **Limit.** The window does not cover Raft's own messages or the log. With flying aircraft on starved cores, the messages without statuses took about 70 kbit/s and the log 160 kbit/s, before headers. At 256 kbit/s that group lost its leader, also with the fix.
 
+**Regression.** The window took jitter for a queue: [bug 912](912-jitter-starves-the-status-relay.md).
+
 **Tests.** `statuses_build_no_queue_on_a_narrow_link`, and `wide_link_carries_every_status`.

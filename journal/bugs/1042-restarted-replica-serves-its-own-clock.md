@@ -7,6 +7,6 @@ An independent test found it: a replica whose clock was 60 s slow restarted whil
 **Fix.** A reading now carries the sender's correction, if the sender has heard both peers or leads. A replica that has heard only that peer adopts its common clock. Only a leader, or a follower without any reading, falls back on its own.
 With the same trigger, the replica's time was right, and the fuel cut executed under the other replica's leadership.
 
-**Not built.** `clock_error` for two replicas that disagree, neither of which has heard the third: it would block every command. They use the leader's clock, so that one clock judges each time to live.
+**Replaced.** That fix caused [bug 911](911-wrong-clock-spreads-to-a-correct-replica.md), whose fix covers both.
 
-**Test.** `replica_with_one_peer_adopts_its_median_or_the_leaders_clock`.
+**Test.** `median_outlasts_a_rolling_restart_with_one_replica_down`.
