@@ -14,3 +14,5 @@
 **Cost.** A shared disk with under 20 GiB for the record retains less than before. With under about 16 MiB free, the record can still fill the disk.
 
 **Test.** `record_leaves_half_of_a_small_volume_and_does_not_yield_to_another_program`.
+
+**Regressions.** The fix caused bugs 923, 924 and 925.

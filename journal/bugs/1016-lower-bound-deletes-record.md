@@ -11,3 +11,5 @@
 **Cost.** One fsync for each cut. Without sparse files, the whole segment is deleted as before.
 
 **Tests.** `lower_bound_keeps_five_eighths_of_it_and_the_latest_frames` and `segment_that_is_trimmed_during_a_read_is_no_damage`. `earlier_records_count_toward_the_size_bound` had asserted the bug, and now asserts both limits of the size.
+
+**Regressions.** The fix caused bugs 923 and 925.

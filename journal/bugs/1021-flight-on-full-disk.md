@@ -13,3 +13,5 @@
 **Limit.** A disk that takes not even an empty file keeps no trace of the run.
 
 **Tests.** The three in `crates/record/tests/faults.rs` whose names contain `is_a_failed_write`.
+
+**Regression.** The fix caused bug 928.

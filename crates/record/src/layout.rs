@@ -59,13 +59,15 @@ pub(crate) enum SeriesFile {
     WriteFailed,
     /// Only in an archive: this segment or the next has an incident, so it is never deleted.
     Incident,
+    /// Its number is the largest size of the series in bytes, which bounds it while the disk lacks free space.
+    PeakSize,
 }
 
 impl SeriesFile {
     pub const ALL: [Self; 3] = [Self::Segment, Self::Expired, Self::WriteFailed];
 
     fn get_suffix(self) -> &'static str {
-        [".segment", ".expired", ".write-failed", ".incident"][self as usize]
+        [".segment", ".expired", ".write-failed", ".incident", ".peak-size"][self as usize]
     }
 }
 

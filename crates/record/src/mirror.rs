@@ -1,7 +1,7 @@
 //! Copies a host's segments to an archive directory before they expire (docs/reference/record.md).
 //!
-//! Each record has its own directory there, with the layout of a data directory. The writer knows nothing of this, so a
-//! slow or failed archive costs the record nothing.
+//! Each record has its own directory there, with the layout of a data directory. The writer never blocks on this: a
+//! slow archive only defers the trim of an oversized segment.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Seek, SeekFrom};
@@ -175,7 +175,13 @@ fn copy_record(source: &Path, target: &Path, is_complete: bool) -> Result<u64, R
             let [from_path, to_path] = [&from, &to].map(|series| series.get_path(SeriesFile::Segment, number));
             copy_tail(&from_path, &to_path).map_err(RecordError::from_io(&to_path))?;
         }
-        for session in from.list_failed_sessions() {
+        let failed_sessions = from.list_failed_sessions();
+        // The writer removes its marker at the next successful write.
+        for session in to.list_failed_sessions().into_iter().filter(|session| !failed_sessions.contains(session)) {
+            let path = to.get_path(SeriesFile::WriteFailed, session);
+            fs::remove_file(&path).map_err(RecordError::from_io(&path))?;
+        }
+        for session in failed_sessions {
             let path = to.get_path(SeriesFile::WriteFailed, session);
             File::create(&path).map_err(RecordError::from_io(&path))?;
         }

@@ -28,15 +28,20 @@ pub fn read_trim_offset(file: &File) -> u64 {
     offset.map(u64::from_le_bytes).filter(|&offset| encode_prefix(offset) == prefix).unwrap_or(0)
 }
 
-/// Frees at least `byte_count` more bytes of the segment at `path`. Returns how many it has freed.
+/// Frees at least `byte_count` more bytes of the segment at `path`. Returns how many it has freed. An error restores the prefix.
 pub fn trim_segment(path: &Path, byte_count: u64) -> io::Result<u64> {
     let file = File::options().read(true).write(true).open(path)?;
     let previous_offset = read_trim_offset(&file).max(PAGE_BYTES);
     let offset = (previous_offset + byte_count).next_multiple_of(PAGE_BYTES);
-    file.write_all_at(&encode_prefix(offset), 0)?;
-    // After a power loss, a hole without its prefix would read as damage.
-    file.sync_data()?;
-    fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, PAGE_BYTES, offset - PAGE_BYTES)?;
+    let mut previous_prefix = [0; PREFIX_BYTES];
+    file.read_exact_at(&mut previous_prefix, 0)?;
+    let punch_hole = || -> io::Result<()> {
+        file.write_all_at(&encode_prefix(offset), 0)?;
+        // After a power loss, a hole without its prefix would read as damage.
+        file.sync_data()?;
+        Ok(fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, PAGE_BYTES, offset - PAGE_BYTES)?)
+    };
+    punch_hole().inspect_err(|_| _ = file.write_all_at(&previous_prefix, 0))?;
     Ok(offset - previous_offset)
 }
 

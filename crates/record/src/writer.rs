@@ -5,8 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use zstd::bulk::Compressor;
@@ -42,6 +45,19 @@ struct Segment {
     directory: SeriesDirectory,
     number: u64,
     size_bytes: u64,
+    /// The archive's pass count from which the segment may be trimmed. It is set when the first trim is due.
+    trim_pass_count: Option<u64>,
+    /// After a failed trim, the excess at which the trim is retried.
+    retry_excess_bytes: u64,
+}
+
+/// What decides whether an oversized segment is trimmed, kept or deleted.
+#[derive(Clone, Copy)]
+struct ExpiryConditions {
+    archive_pass_count: Option<u64>,
+    /// Whether the bound is the share of `max_bytes`, and not a lower one from the free space.
+    is_bound_configured: bool,
+    is_disk_full: bool,
 }
 
 /// One aircraft's segments.
@@ -57,6 +73,10 @@ struct Series {
     written_bytes: u64,
     /// The largest size so far. A lack of free space stops its growth, and does not shrink it any further.
     peak_bytes: u64,
+    /// The value of the [`SeriesFile::PeakSize`] marker.
+    stored_peak_bytes: Option<u64>,
+    /// Whether a trim has failed or waits for the archive. `peak_bytes` does not grow meanwhile.
+    is_trim_pending: bool,
 }
 
 /// Writes one host's record. A write that fails drops its block, and the next block that is written marks the gap.
@@ -68,6 +88,7 @@ pub struct RecordWriter {
     /// The number of equal shares of `max_bytes`.
     series_count: u64,
     volume: Option<Volume>,
+    archive_pass_count: Option<Arc<AtomicU64>>,
     series: BTreeMap<u32, Series>,
     /// The earlier records' segments of the aircraft without a series, oldest first.
     unowned_segments: VecDeque<(u32, Segment)>,
@@ -90,6 +111,7 @@ impl RecordWriter {
             is_suspended: false,
             series_count: aircraft_count.max(1).into(),
             volume: None,
+            archive_pass_count: None,
             series: BTreeMap::new(),
             compressor: Compressor::new(COMPRESSION_LEVEL).map_err(RecordError::from_io(&path))?,
             compressed: Vec::new(),
@@ -107,6 +129,12 @@ impl RecordWriter {
         self.volume = volume;
     }
 
+    /// Defers the trim of a segment until the archive has had a whole pass to copy it. The caller increments `pass_count`
+    /// after each [`crate::RecordMirror::copy_segments`], also a failed one.
+    pub fn set_archive_pass_count(&mut self, pass_count: Arc<AtomicU64>) {
+        self.archive_pass_count = Some(pass_count);
+    }
+
     /// Drops every block as a failed write, until [`Self::resume_writes`].
     pub fn suspend_writes(&mut self) {
         self.is_suspended = true;
@@ -118,6 +146,7 @@ impl RecordWriter {
         for (&aircraft, series) in &mut self.series {
             let new = Series::start_session(&self.directory, aircraft, &mut self.unowned_segments);
             (series.closed, series.current, series.header.session) = (new.closed, new.current, new.header.session);
+            (series.peak_bytes, series.stored_peak_bytes) = (new.peak_bytes, new.stored_peak_bytes);
             series.pending.summary.preceding_bytes = new.pending.summary.preceding_bytes;
         }
     }
@@ -181,6 +210,11 @@ impl RecordWriter {
         volume_bytes.max(series.peak_bytes).min(self.max_bytes / self.series_count)
     }
 
+    fn get_expiry_conditions(&self) -> ExpiryConditions {
+        let archive_pass_count = self.archive_pass_count.as_ref().map(|count| count.load(Ordering::Acquire));
+        ExpiryConditions { archive_pass_count, is_bound_configured: true, is_disk_full: false }
+    }
+
     /// Returns the aircraft for which entries have been appended.
     pub fn list_aircraft(&self) -> Vec<u32> {
         self.series.keys().copied().collect()
@@ -196,8 +230,12 @@ impl RecordWriter {
         let closed = self.series.values().flat_map(|series| &series.closed);
         let segments = closed.chain(self.unowned_segments.iter().map(|(_, segment)| segment));
         let mut size_bytes = reserved_bytes + segments.map(|segment| segment.size_bytes).sum::<u64>();
+        let conditions = self.get_expiry_conditions();
         while let Some((_, oldest)) = self.unowned_segments.front_mut().filter(|_| size_bytes > self.max_bytes) {
-            size_bytes -= oldest.expire_bytes(size_bytes - self.max_bytes, segment_bytes);
+            let Some(freed_bytes) = oldest.expire_bytes(size_bytes - self.max_bytes, segment_bytes, conditions) else {
+                return;
+            };
+            size_bytes -= freed_bytes;
             self.unowned_segments.pop_front_if(|(_, oldest)| oldest.size_bytes == 0);
         }
     }
@@ -206,11 +244,15 @@ impl RecordWriter {
         // Moves bring further aircraft.
         self.series_count = self.series_count.max(self.series.len() as u64);
         let Some(series) = self.series.get_mut(&aircraft) else { return };
-        series.peak_bytes = series.peak_bytes.max(series.sum_closed_bytes() + series.current.size_bytes);
+        if !series.is_trim_pending {
+            series.peak_bytes = series.peak_bytes.max(series.sum_closed_bytes() + series.current.size_bytes);
+        }
         let max_series_bytes = self.compute_series_bound(&self.series[&aircraft]);
+        let is_bound_configured = max_series_bytes == self.max_bytes / self.series_count;
+        let conditions = ExpiryConditions { is_bound_configured, ..self.get_expiry_conditions() };
         let series = self.series.get_mut(&aircraft).expect("it was just found");
         if !self.is_suspended {
-            series.enforce_size_bound(max_series_bytes);
+            series.enforce_size_bound(max_series_bytes, conditions);
         }
         let header = series.build_header(now_ns, is_last);
         self.compressed.clear();
@@ -234,6 +276,10 @@ impl RecordWriter {
 }
 
 impl Segment {
+    fn new(directory: SeriesDirectory, number: u64, size_bytes: u64) -> Self {
+        Self { directory, number, size_bytes, trim_pass_count: None, retry_excess_bytes: 0 }
+    }
+
     fn get_path(&self, file: SeriesFile) -> PathBuf {
         self.directory.get_path(file, self.number)
     }
@@ -253,16 +299,33 @@ impl Segment {
     }
 
     /// Deletes the segment, or only its first `excess_bytes` if it was written under a larger bound than one with
-    /// `segment_bytes`. Returns how much `size_bytes` has fallen.
-    fn expire_bytes(&mut self, excess_bytes: u64, segment_bytes: u64) -> u64 {
-        let is_oversized = self.size_bytes > excess_bytes + segment_bytes + segment_bytes / 8 + 2 * PAGE_BYTES;
-        let trimmed_bytes = is_oversized.then(|| trim_segment(&self.get_path(SeriesFile::Segment), excess_bytes));
-        let freed_bytes = trimmed_bytes.and_then(Result::ok).unwrap_or_else(|| {
-            self.expire_file();
-            self.size_bytes
-        });
-        self.size_bytes -= freed_bytes;
-        freed_bytes
+    /// `segment_bytes`. Returns how much `size_bytes` has fallen, or `None` if the trim has failed or waits for the archive.
+    /// That lasts at most until the later segments hold five eighths of the bound.
+    fn expire_bytes(&mut self, excess_bytes: u64, segment_bytes: u64, conditions: ExpiryConditions) -> Option<u64> {
+        if self.size_bytes > excess_bytes + segment_bytes + segment_bytes / 8 + 2 * PAGE_BYTES {
+            // The pass in progress may have listed the segments while this one was current.
+            let awaits_archive = |count: u64| count < *self.trim_pass_count.get_or_insert(count + 2);
+            if conditions.archive_pass_count.is_some_and(awaits_archive)
+                || excess_bytes < self.retry_excess_bytes && !conditions.is_disk_full
+            {
+                return None;
+            }
+            match trim_segment(&self.get_path(SeriesFile::Segment), excess_bytes) {
+                Ok(freed_bytes) => {
+                    (self.size_bytes, self.retry_excess_bytes) = (self.size_bytes - freed_bytes, 0);
+                    return Some(freed_bytes);
+                }
+                Err(error) if error.kind() == ErrorKind::Unsupported && conditions.is_bound_configured => {}
+                // A full disk blocks commands, which is worse than the loss of the segment.
+                Err(_) if conditions.is_disk_full => {}
+                Err(_) => {
+                    self.retry_excess_bytes = excess_bytes + segment_bytes / 2;
+                    return None;
+                }
+            }
+        }
+        self.expire_file();
+        Some(std::mem::take(&mut self.size_bytes))
     }
 
     /// Replaces the segment with the marker of its deletion. One that can't be deleted only stays readable.
@@ -283,7 +346,7 @@ impl Segment {
 fn list_segments(directory: &SeriesDirectory) -> Vec<Segment> {
     let create_segment = |number| {
         let size_bytes = measure_kept_bytes(&directory.get_path(SeriesFile::Segment, number));
-        Segment { directory: directory.clone(), number, size_bytes }
+        Segment::new(directory.clone(), number, size_bytes)
     };
     directory.list_files(SeriesFile::Segment).unwrap_or_default().into_iter().map(create_segment).collect()
 }
@@ -313,14 +376,20 @@ impl Series {
         let (own, session) = (list_segments(&directory), directory.find_next_session());
         let preceding = fs::metadata(directory.get_path(SeriesFile::Segment, session.wrapping_sub(1)));
         let summary = BlockSummary { preceding_bytes: preceding.map_or(0, |file| file.len()), ..<_>::default() };
+        let closed: VecDeque<_> = earlier.chain(own).collect();
+        let stored_peak_bytes = directory.list_files(SeriesFile::PeakSize).unwrap_or_default().pop();
+        // A larger marker predates a lower bound, or a deletion by the operator.
+        let max_peak_bytes = 2 * closed.iter().map(|segment| segment.size_bytes).sum::<u64>();
         Self {
-            closed: earlier.chain(own).collect(),
-            current: Segment { directory, number: session, size_bytes: 0 },
+            closed,
+            current: Segment::new(directory, session, 0),
             header: BlockHeader { session, ..<_>::default() },
             pending: Pending { summary, ..<_>::default() },
             write_error: None,
             written_bytes: 0,
-            peak_bytes: 0,
+            peak_bytes: stored_peak_bytes.unwrap_or(0).min(max_peak_bytes),
+            stored_peak_bytes,
+            is_trim_pending: false,
         }
     }
 
@@ -328,18 +397,39 @@ impl Series {
         self.closed.iter().map(|segment| segment.size_bytes).sum()
     }
 
-    fn enforce_size_bound(&mut self, max_bytes: u64) {
+    /// Without the marker, each restart would take the size after the last deletion for the peak, and delete again.
+    fn store_peak_bytes(&mut self) {
+        if self.stored_peak_bytes != Some(self.peak_bytes) {
+            let get_path = |bytes| self.current.directory.get_path(SeriesFile::PeakSize, bytes);
+            let path = get_path(self.peak_bytes);
+            let is_renamed = self.stored_peak_bytes.is_some_and(|bytes| fs::rename(get_path(bytes), &path).is_ok());
+            if is_renamed || File::create(path).is_ok() {
+                self.stored_peak_bytes = Some(self.peak_bytes);
+            }
+        }
+    }
+
+    fn enforce_size_bound(&mut self, max_bytes: u64, conditions: ExpiryConditions) {
+        let is_disk_full =
+            matches!(&self.write_error, Some(RecordError::Io { cause, .. }) if cause.kind() == ErrorKind::StorageFull);
+        let conditions = ExpiryConditions { is_disk_full, ..conditions };
+        self.is_trim_pending = false;
         let segment_bytes = (max_bytes / SEGMENTS_PER_SERIES).max(1);
         if self.current.size_bytes >= segment_bytes {
-            let next =
-                Segment { directory: self.current.directory.clone(), number: self.current.number + 1, size_bytes: 0 };
+            let next = Segment::new(self.current.directory.clone(), self.current.number + 1, 0);
             self.closed.push_back(std::mem::replace(&mut self.current, next));
         }
         while let excess_bytes @ 1.. = (self.sum_closed_bytes() + 2 * segment_bytes).saturating_sub(max_bytes)
             && let Some(oldest) = self.closed.front_mut()
         {
-            oldest.expire_bytes(excess_bytes, segment_bytes);
+            if oldest.expire_bytes(excess_bytes, segment_bytes, conditions).is_none() {
+                self.is_trim_pending = true;
+                return;
+            }
             self.closed.pop_front_if(|oldest| oldest.size_bytes == 0);
+            if !conditions.is_bound_configured && max_bytes == self.peak_bytes {
+                self.store_peak_bytes();
+            }
         }
     }
 

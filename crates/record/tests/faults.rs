@@ -4,6 +4,8 @@ use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use gerrow_record::*;
 use tempfile::tempdir;
@@ -307,4 +309,88 @@ fn time_gives_the_frame_by_each_hosts_wall_clock_whichever_block_is_nearest() {
     assert!(frames.contains(&Frame(741)) && frames.is_sorted(), "{frames:?}");
     // A host counts only if it has a block within 2 s.
     assert!(frames.len() == 3 || starts_ns[2] - starts_ns[0] > 1_000_000_000, "{frames:?}");
+}
+
+#[test]
+fn failed_trim_keeps_the_segment_and_is_retried() {
+    const MAX_BYTES: u64 = 400_000;
+    let directory = tempdir().unwrap();
+    write_run(directory.path(), 0..30_000, UNBOUNDED_BYTES);
+    let mut run = Run::start_writer(directory.path(), create_manifest(), MAX_BYTES);
+    run.write_samples(30_000..30_005);
+    let path = get_segment_path(directory.path(), 0);
+    break_path(&path);
+    run.write_samples(30_005..30_100);
+    assert!(path.is_symlink(), "segment 0 was deleted");
+    fs::rename(path.with_added_extension("moved"), &path).unwrap();
+    run.write_samples(30_100..33_000);
+    let size_bytes = sum_allocated_bytes(directory.path());
+    assert!((MAX_BYTES * 5 / 8..=MAX_BYTES).contains(&size_bytes), "{size_bytes}");
+}
+
+#[test]
+fn restarts_on_a_full_volume_keep_five_eighths_of_the_largest_size() {
+    let directory = tempdir().unwrap();
+    write_run(directory.path(), 0..60_000, UNBOUNDED_BYTES);
+    let peak_bytes = sum_allocated_bytes(directory.path());
+    for first_frame in (60_000..60_600).step_by(100) {
+        let mut run = Run::start_writer(directory.path(), create_manifest(), UNBOUNDED_BYTES);
+        run.writer = RecordWriter::open_directory(directory.path(), 16, UNBOUNDED_BYTES).unwrap();
+        run.writer.set_volume(Some(Volume { free_bytes: 0, is_shared: true }));
+        run.write_samples(first_frame..first_frame + 100);
+        run.finish_record();
+        let size_bytes = sum_allocated_bytes(directory.path());
+        assert!((peak_bytes * 5 / 8..peak_bytes).contains(&size_bytes), "{size_bytes} of {peak_bytes} bytes");
+    }
+}
+
+fn create_mirror(directory: &Path) -> RecordMirror {
+    let (data_directory, archive_directory) = (directory.to_owned(), directory.join("archive"));
+    RecordMirror { data_directory, archive_directory, name_prefix: "host-0-".into(), max_bytes: None }
+}
+
+fn read_archived_samples(mirror: &RecordMirror) -> (Vec<u64>, Vec<GapCause>) {
+    read_samples(&fs::read_dir(&mirror.archive_directory).unwrap().next().unwrap().unwrap().path())
+}
+
+#[test]
+fn segment_is_trimmed_only_after_the_archive_has_copied_it() {
+    let directory = tempdir().unwrap();
+    let (mirror, pass_count) = (create_mirror(directory.path()), Arc::new(AtomicU64::new(0)));
+    let mut run = Run::start_writer(directory.path(), create_manifest(), UNBOUNDED_BYTES);
+    run.manifest.write_file(directory.path()).unwrap();
+    run.writer = RecordWriter::open_directory(directory.path(), 16, UNBOUNDED_BYTES).unwrap();
+    run.writer.set_archive_pass_count(pass_count.clone());
+    run.write_samples(0..30_000);
+    run.writer.set_volume(Some(Volume { free_bytes: 0, is_shared: true }));
+    for first_frame in [30_000, 30_100, 30_200] {
+        run.write_samples(first_frame..first_frame + 100);
+        mirror.copy_segments(false).unwrap();
+        pass_count.fetch_add(1, Ordering::Release);
+    }
+    run.finish_record();
+    mirror.copy_segments(true).unwrap();
+    assert_eq!(read_samples(directory.path()).1, [GapCause::SizeBound]);
+    let (frames, causes) = read_archived_samples(&mirror);
+    assert_eq!((frames.len(), causes), (30_300, vec![]));
+}
+
+#[test]
+fn archive_drops_the_write_failure_marker_after_a_successful_write() {
+    let directory = tempdir().unwrap();
+    let mirror = create_mirror(directory.path());
+    let mut run = Run::start_writer(directory.path(), create_manifest(), UNBOUNDED_BYTES);
+    run.manifest.write_file(directory.path()).unwrap();
+    run.write_samples(0..20);
+    let path = get_segment_path(directory.path(), 0);
+    break_path(&path);
+    run.write_samples(20..40);
+    mirror.copy_segments(false).unwrap();
+    fs::rename(path.with_added_extension("moved"), &path).unwrap();
+    run.write_samples(40..60);
+    run.finish_record();
+    mirror.copy_segments(true).unwrap();
+    let copy = fs::read_dir(&mirror.archive_directory).unwrap().next().unwrap().unwrap().path();
+    assert!(!get_segment_path(&copy, 0).with_extension("write-failed").exists());
+    assert_eq!(read_archived_samples(&mirror), read_samples(directory.path()));
 }

@@ -1,6 +1,5 @@
 //! P4: a lane applies each frame or marks it missed, once and in order.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use gerrow_record::{Frame, Process};
@@ -13,8 +12,6 @@ pub struct Lane {
     process: Process,
     /// The first frame that has no outcome yet.
     next: Option<Frame>,
-    /// For each host with an outcome, the frame after its last one.
-    ends_by_host: BTreeMap<u32, Frame>,
     /// The first frame that needs an outcome, if the lane has recorded none.
     first_due: Option<Frame>,
     /// The frame in which the surface first fenced its current boot.
@@ -38,7 +35,6 @@ impl Lane {
         Self {
             process,
             next: None,
-            ends_by_host: BTreeMap::new(),
             first_due: None,
             fence_frame: None,
             has_gap: false,
@@ -94,31 +90,15 @@ impl Lane {
         self.is_recovering
     }
 
-    pub fn judge_applied(&mut self, context: &mut Context, frame: Frame, host: u32, time_ns: i64) {
+    pub fn judge_applied(&mut self, context: &mut Context, frame: Frame, time_ns: i64) {
         self.is_recovering = false;
-        self.extend_host_end(host, frame + 1);
         self.next = self.next.or(self.get_first_due().map(|first| first.min(frame)));
         self.judge_outcome(context, frame..frame + 1, "applied", time_ns);
         self.mark_fence(frame);
     }
 
-    pub fn judge_missed(&mut self, context: &mut Context, mut frames: Range<Frame>, host: u32, time_ns: i64) {
-        // A host that was paused marks its own pause, although the lane has run on another host meanwhile.
-        let own_end = self.extend_host_end(host, frames.end);
-        if let Some(next) = self.next.filter(|&next| frames.start < next)
-            && own_end.is_some_and(|own_end| own_end <= frames.start)
-        {
-            frames.start = next;
-            if frames.is_empty() || self.host != Some(host) {
-                return;
-            }
-        }
+    pub fn judge_missed(&mut self, context: &mut Context, frames: Range<Frame>, time_ns: i64) {
         self.judge_outcome(context, frames, "marked missed", time_ns);
-    }
-
-    /// Returns the previous end.
-    fn extend_host_end(&mut self, host: u32, end: Frame) -> Option<Frame> {
-        self.ends_by_host.insert(host, self.ends_by_host.get(&host).map_or(end, |&previous| previous.max(end)))
     }
 
     fn judge_outcome(&mut self, context: &mut Context, frames: Range<Frame>, verb: &str, time_ns: i64) {

@@ -238,3 +238,16 @@ fn p5_suspension_ends_with_its_host() {
     flight.add_gap(&Process::CHANNELS[..2], 1250..1260);
     flight.assert_clean();
 }
+
+#[test]
+fn p2_inferred_effect_and_acknowledgement_of_a_later_binding_prove_no_second_execution() {
+    let mut flight = create_service_flight();
+    flight.add_gap(&[Process::AIRFRAME, Process::SURFACES], CLIMB_FRAME - 20..FRAMES.end + 100);
+    flight.add_gap(&[Process::CHANNELS[0]], CLIMB_FRAME + 40..FRAMES.end + 100);
+    for timed in &mut flight.events {
+        if let Event::Acknowledged { frame: frame @ Frame(CLIMB_FRAME), .. } = &mut timed.event {
+            (*frame, timed.time_ns) = (Frame(CLIMB_FRAME + 50), get_time_ns(CLIMB_FRAME + 50, 900));
+        }
+    }
+    assert_eq!(flight.assert_clean().commands.counts.executed_twice, 0);
+}

@@ -140,11 +140,12 @@ fn check_return(late_mark: (u64, Event)) -> Report {
 }
 
 #[test]
-fn p4_host_to_which_a_lane_returns_may_mark_the_frames_of_its_own_pause() {
+fn p4_host_to_which_a_lane_returns_must_not_mark_frames_that_another_host_applied() {
     let create_mark = |first, end| Event::Missed { frame: Frame(first), count: end - first };
     // By the process that was paused, and by its successor, which inherits its last frame.
-    assert_eq!(check_return((1405, create_mark(1100, 1405))).violations, []);
-    assert_eq!(check_return((1409, create_mark(1100, 1410))).violations, []);
-    let violations = check_return((1409, create_mark(1099, 1410))).violations;
-    assert!(violations[0].detail.contains("already had its outcome"), "{violations:?}");
+    for late_mark in [(1405, create_mark(1100, 1405)), (1409, create_mark(1100, 1410)), (1409, create_mark(1099, 1410))]
+    {
+        let violations = check_return(late_mark).violations;
+        assert!(violations.iter().any(|own| own.detail.contains("already had its outcome")), "{violations:?}");
+    }
 }

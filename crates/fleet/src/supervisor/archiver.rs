@@ -1,6 +1,8 @@
 //! The thread that copies the flight record to its archive directory.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -17,13 +19,15 @@ pub struct Archiver {
 }
 
 impl Archiver {
-    pub fn start_thread(mirror: RecordMirror) -> io::Result<Self> {
+    /// Increments `pass_count` after each pass, also a failed one.
+    pub fn start_thread(mirror: RecordMirror, pass_count: Arc<AtomicU64>) -> io::Result<Self> {
         let (stop, stop_receiver) = channel();
         let copy_until_stop = move || {
             let (mut is_final, mut was_failing) = (false, false);
             while !is_final {
                 is_final = stop_receiver.recv_timeout(COPY_INTERVAL) != Err(RecvTimeoutError::Timeout);
                 let result = mirror.copy_segments(is_final);
+                pass_count.fetch_add(1, Ordering::Release);
                 match (std::mem::replace(&mut was_failing, result.is_err()), result) {
                     (false, Err(error)) => log_warning(format_args!(
                         "warning: the flight record is not being archived: {error}; free space or repair the archive's disk"

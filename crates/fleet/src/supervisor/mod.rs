@@ -171,7 +171,11 @@ impl Supervisor {
         self.plan.processes.keys().for_each(|&id| self.add_source(id));
         let SupervisorConfig { host_index, directory, max_record_bytes, .. } = &self.plan.config;
         let aircraft_count = self.get_fleet().list_aircraft(*host_index).len() as u32;
-        let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
+        let mut writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
+        let archive_pass_count = Arc::default();
+        if self.plan.config.archive_directory.is_some() {
+            writer.set_archive_pass_count(Arc::clone(&archive_pass_count));
+        }
         let aircraft_count = self.get_fleet().aircraft_count;
         self.collector = Some(Collector::start_threads(
             self.sources.clone(),
@@ -187,7 +191,7 @@ impl Supervisor {
                 name_prefix: format!("host-{host_index}-"),
                 max_bytes: self.plan.config.max_archive_bytes,
             };
-            self.archiver = Some(archiver::Archiver::start_thread(mirror)?);
+            self.archiver = Some(archiver::Archiver::start_thread(mirror, archive_pass_count)?);
         }
         self.promoter = Promoter::start_threads(self.iter_scheduled_aircraft())?;
         let (deployed, others): (Vec<_>, Vec<_>) =
