@@ -6,12 +6,12 @@
 //!
 //! So no earlier command executes in or after a release frame, whatever this gateway or its successor signs later.
 
-use gerrow_protocol::RELEASE_DELAY_FRAMES;
 use gerrow_protocol::message::Command;
-use gerrow_record::{Frame, Process, RejectionCause};
+use gerrow_protocol::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS, RELEASE_DELAY_FRAMES};
+use gerrow_record::{FRAME_NS, Frame, Process, RejectionCause};
 
 use crate::open_command::OpenCommand;
-use crate::{DeadlineCause, Uplink};
+use crate::{DeadlineCause, MAX_TTL_MS, Uplink};
 
 impl OpenCommand {
     /// Returns whether only its time to live or its cancellation ends it, however long other commands wait.
@@ -57,7 +57,7 @@ impl Uplink {
             None
         } else if open.record.cancel_requested {
             Some(RejectionCause::Cancelled)
-        } else if open.may_be_stale() {
+        } else if open.may_be_stale() || self.has_unknown_age(open, now_ns) {
             Some(RejectionCause::GatewayRestarted)
         } else if self.has_distant_expiry(open, now_ns) {
             Some(RejectionCause::Expired)
@@ -73,6 +73,14 @@ impl Uplink {
                 Ok(_) => RejectionCause::ControllersDown,
             })
         }
+    }
+
+    /// Returns whether the aircraft's frames have gone back since an earlier boot accepted the command. Neither its deadline
+    /// nor the local clock then shows how much of its time to live is left.
+    fn has_unknown_age(&self, open: &OpenCommand, now_ns: i64) -> bool {
+        let ttl_frames = (i64::from(open.record.ttl_ms.unwrap_or(MAX_TTL_MS)) * MILLISECOND_NS / FRAME_NS) as u64;
+        let is_too_late = |frame| open.record.deadline_frame > Some(frame + ttl_frames + EXECUTION_WINDOW_FRAMES);
+        open.is_inherited && self.monitor.get_reported_frame(now_ns).is_some_and(is_too_late)
     }
 
     /// Returns whether the command was signed while the aircraft reported a frame from a wrong clock.

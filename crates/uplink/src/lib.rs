@@ -158,10 +158,11 @@ impl Uplink {
             uplink.setpoints.observe_execution(record);
         }
         for record in journal.open {
-            // `deadline_frame` ends it sooner, unless the aircraft stays unheard or its frames have gone back.
+            // `deadline_frame` ends it sooner, unless the aircraft stays unheard.
             let deadline_ns = now_ns + i64::from(record.ttl_ms.unwrap_or(0)) * MILLISECOND_NS;
             let mut open = OpenCommand::new(record, deadline_ns);
             open.ttl_end_ns = if open.is_rejected() || open.has_effect() { now_ns } else { deadline_ns };
+            open.is_inherited = true;
             (open.is_dirty, open.provenance) = (false, Provenance::from_record(&open.record, journal.identity));
             if open.is_rejected() && open.get_sent().is_none() {
                 uplink.insert_unresolved(open);

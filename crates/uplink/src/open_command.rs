@@ -32,6 +32,8 @@ pub struct OpenCommand {
     pub timers: TimerTable,
     /// When its time to live ends on the local clock, which also runs while the aircraft reports no frame.
     pub ttl_end_ns: i64,
+    /// Whether an earlier boot accepted it, so that `ttl_end_ns` is only an upper bound.
+    pub is_inherited: bool,
     pub backoff: Backoff,
     /// See [`gerrow_protocol::message::Invalidation::sole_boot`].
     pub sole_boot: Option<BootId>,
@@ -59,6 +61,7 @@ impl OpenCommand {
             verdict: VerdictPhase::NotStarted,
             timers: TimerTable::default(),
             ttl_end_ns,
+            is_inherited: false,
             backoff: Backoff::default(),
             sole_boot: None,
             failed_channels: ProcessSet::default(),

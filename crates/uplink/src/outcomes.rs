@@ -60,17 +60,23 @@ impl UnresolvedCommands {
     }
 
     /// Has the next poll look at the commands, since a chain or a controller has changed. Of a backlog, each call wakes the
-    /// next [`MAX_COMMANDS_PER_CALL`], and each command that ends wakes another. So the controllers pace its commits.
+    /// next [`MAX_COMMANDS_PER_CALL`].
     pub fn wake_commands(&mut self) {
-        self.wake_next_commands(MAX_COMMANDS_PER_CALL);
+        // A merge or an import discards a verdict.
+        self.verdict_ids.retain(|mark, id| {
+            let verdict = self.commands.get(id).map(|open| &open.verdict);
+            matches!(verdict, Some(VerdictPhase::Copying { record, .. }) if record.sequence == mark.sequence)
+        });
+        self.timers.extend(self.verdict_ids.values().map(|id| (i64::MIN, id.clone())));
+        self.wake_next_commands();
     }
 
-    fn wake_next_commands(&mut self, max_count: usize) {
+    fn wake_next_commands(&mut self) {
         let start = self.last_woken_id.take().map_or(Bound::Unbounded, Bound::Excluded);
         let ids = self.commands.range((start, Bound::Unbounded)).chain(&self.commands).map(|(id, _)| id);
-        let ids = ids.take(max_count.min(self.commands.len()));
+        let ids = ids.take(MAX_COMMANDS_PER_CALL.min(self.commands.len()));
         self.timers.extend(ids.clone().map(|id| (i64::MIN, id.clone())));
-        self.last_woken_id = ids.last().filter(|_| self.commands.len() > max_count).cloned();
+        self.last_woken_id = ids.last().filter(|_| self.commands.len() > MAX_COMMANDS_PER_CALL).cloned();
     }
 }
 
@@ -197,6 +203,7 @@ impl Uplink {
     pub(crate) fn poll_unresolved(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
         let UnresolvedCommands { commands, unanswered_ids, .. } = &mut self.unresolved;
         unanswered_ids.retain(|id| commands.get(id).is_some_and(|open| open.phase == CommandPhase::Sent));
+        let mut has_free_verdict_slot = false;
         for _ in 0..MAX_COMMANDS_PER_CALL {
             if self.unresolved.timers.first().is_none_or(|&(due_ns, _)| due_ns > now_ns) {
                 break;
@@ -210,9 +217,7 @@ impl Uplink {
             if open.record.state.is_final() {
                 if let VerdictPhase::Copying { record, .. } = &open.verdict {
                     self.unresolved.verdict_ids.remove(&record.compute_mark());
-                }
-                if self.unresolved.last_woken_id.is_some() {
-                    self.unresolved.wake_next_commands(1);
+                    has_free_verdict_slot = true;
                 }
                 continue;
             }
@@ -226,6 +231,9 @@ impl Uplink {
             let deadlines_ns = proof_deadline_ns.into_iter().chain(send_ns);
             self.unresolved.timers.extend(deadlines_ns.map(|due_ns| (due_ns, id.clone())));
             self.unresolved.commands.insert(id, open);
+        }
+        if has_free_verdict_slot {
+            self.unresolved.wake_next_commands();
         }
         while self.unresolved.next_inquiry_ns <= Some(now_ns)
             && let Some(id) = self.unresolved.inquiries.pop_command()

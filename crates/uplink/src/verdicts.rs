@@ -20,6 +20,8 @@ use crate::{CommandRecord, FindRecord, Uplink};
 
 /// How long a verdict that one controller holds waits for the other, since the first may be lying.
 const SECOND_COPY_TIMEOUT_NS: i64 = 300 * MILLISECOND_NS;
+/// The most verdicts that wait for the controllers. A backlog's commits would otherwise delay those of every aircraft.
+const MAX_UNCONFIRMED_VERDICTS: usize = 256;
 
 /// How far a rejected command has come towards its final state.
 #[derive(Clone, Debug, Default, Hash)]
@@ -84,6 +86,9 @@ impl Uplink {
         }
         if open.provenance == Provenance::Imported {
             self.recovery.unchecked_imports.insert(open.get_id().clone());
+            return;
+        }
+        if self.unresolved.verdict_ids.len() >= MAX_UNCONFIRMED_VERDICTS {
             return;
         }
         let outcome = Outcome::Rejected { cause, bound_frame: open.record.first_bound_frame };

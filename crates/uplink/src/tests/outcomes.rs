@@ -215,10 +215,10 @@ fn backlog_of_refusals_is_settled_in_polls_of_bounded_work() {
     gateway.run_frames(150);
     gateway.marks = marks;
     let mut record_count = gateway.records.len();
-    for _ in 0..100 {
+    for _ in 0..200 {
         gateway.run_frames(1);
         let verdict_count = gateway.records.len() - std::mem::replace(&mut record_count, gateway.records.len());
-        assert!(verdict_count <= 512, "one poll has signed {verdict_count} verdicts");
+        assert!(verdict_count <= 256, "one poll has signed {verdict_count} verdicts");
     }
     assert_eq!(gateway.journal.values().filter(|row| row.state == CommandState::Refused).count(), command_count);
 }

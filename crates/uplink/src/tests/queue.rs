@@ -379,3 +379,19 @@ fn inquiry_that_can_block_signing_does_not_wait_behind_those_for_lost_outcomes()
     assert!(unanswered_count >= 5, "{unanswered_count} inquiries in 1 s");
     assert_eq!(unanswered_count + lost_count, 50, "each poll sends one inquiry");
 }
+
+/// Bug 931. The row's deadline is a minute later than its `ttl_ms` allows, as after a cold start on a slow wall clock.
+#[test]
+fn inherited_command_is_given_up_if_the_frames_have_gone_back_since_its_acceptance() {
+    for (step_frames, expected) in [(0, None), (3000, Some(RejectionCause::GatewayRestarted))] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.submit_action("drop", RELEASE_CARGO);
+        let row = gateway.journal["drop"].clone();
+        let deadline_frame = row.deadline_frame.map(|frame| frame + step_frames);
+        let open = vec![CommandRecord { deadline_frame, signed: None, mark: None, state: CommandState::Queued, ..row }];
+        let mut successor = TestGateway::new(complete_journal(JournalSummary { open, ..Default::default() }));
+        successor.run_frames(5);
+        assert_eq!(successor.journal["drop"].rejection_cause, expected);
+        assert_eq!(successor.get_signed("drop").is_some(), expected.is_none());
+    }
+}
