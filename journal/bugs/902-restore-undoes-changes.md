@@ -18,6 +18,6 @@ and drops the tail numbers that the file gives to other aircraft.
 
 **Cost.** After a restore, the operator repeats an unfinished change. With an old fleet file, added hosts are drained until `gerrow drain --undo`.
 
-**Left.** If the fleet file is as old as the backup, nothing shows the later change. A later drain is always lost.
+**Left.** A second independent test showed that a single gateway on a stale disk, such as a snapshot, still has all three effects (974): only `gerrow restore` deletes the value. The tail numbers belong in the signed configurations. If the fleet file is as old as the backup, nothing shows the later change. A later drain is always lost.
 
 **Tests.** `system-tests/operations/test_stale_changes.py`.

@@ -6,6 +6,8 @@ An independent test found two cases. After a restore, an aircraft on added hosts
 
 **Fix.** An onboard host also compares each changed aircraft's configuration with one of its gateway's hosts, at random intervals of up to 60 s. Aircraft of the base layout need none.
 
+The first fix used the onboard timeout of 1 s, and a second independent test showed that it never succeeded at a round trip of 1.1 s. The exchange now has its own thread, and 10 s.
+
 **Cost.** By calculation about 2 kbit/s of a changed aircraft's ground link, with six hosts; not measured. The aircraft takes no command until the first such exchange.
 A shorter interval would take too much of a 22 kbit/s link, and the supervisor doesn't know when a relay has lost its gateway.
 

@@ -6,6 +6,8 @@ An independent test found it. `gerrow park` waited for a host that was off, and 
 
 **Fix.** Those three are refused while an opposed task is queued, with the ID to cancel. Dropping the task instead would silently cancel another operator's change.
 
+The first fix refused a deployment only if it had nothing to do. A second independent test showed that two accepted ones redirect the aircraft in turn, 22 times a second and for good. Now any other release is refused.
+
 **Cost.** One more command for the operator.
 
 **Test.** `change_is_refused_while_an_earlier_one_waits_to_undo_it`, and its sibling for deployments.

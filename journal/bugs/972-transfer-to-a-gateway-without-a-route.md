@@ -8,6 +8,8 @@ An independent test found it, behind address translation and with a cut link. `g
 
 **Cost.** One exchange, and up to 3 s if a host is dead. An aircraft that is switched off is transferred only once it is on.
 
-**Left.** A link that fails between that exchange and the delivery leaves the aircraft without commands until it returns.
+The first fix resolved each host's name, so a transfer needed the name server. A second independent test found that; the probe now uses the known address, as the coordinator does.
+
+**Left.** The probe uses TCP, so a firewall that drops only UDP still lets the transfer complete (975). A link that fails between that exchange and the delivery leaves the aircraft without commands until it returns.
 
 **Test.** `test_aircraft_stays_while_the_target_cannot_reach_it`.

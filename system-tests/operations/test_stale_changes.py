@@ -123,17 +123,35 @@ def test_removed_host_gets_no_process(start_fleet: CreateFleet, has_backup: bool
     assert (0, "controller:0") not in removed.list_processes()
 
 
+def create_named_topology(*names: str) -> Topology:
+    settings = {f"tail_numbers.{aircraft}": name for aircraft, name in enumerate(names)}
+    return replace(TWO_AIRCRAFT, has_external_physics=True, fleet_settings=settings)
+
+
+@pytest.mark.open_bug(974)
+def test_stale_disk_returns_no_tail_number(physics: RecordingPhysics, start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(create_named_topology("N1GF", "N2GF"))
+    [gateway] = fleet.replicas
+    # Any completed change shows that the first tail numbers are stored.
+    run_change(fleet, "rotate-keys")
+    snapshot = gateway.take_snapshot()
+    apply_topology(fleet, create_named_topology())
+    apply_topology(fleet, create_named_topology("N2GF", "N1GF"))
+    gateway.stop()
+    gateway.restore_snapshot(snapshot)
+    gateway.start()
+    fleet.wait_until_healthy()
+    fleet.run_gerrow("uplink", "N1GF", "release-cargo", "--yes", "--gateway", fleet.api.url)
+    assert physics.list_actions(0) == []
+
+
 def test_tail_number_does_not_return_to_its_earlier_aircraft(
     physics: RecordingPhysics, start_fleet: CreateFleet
 ) -> None:
-    def create_topology(*names: str) -> Topology:
-        settings = {f"tail_numbers.{aircraft}": name for aircraft, name in enumerate(names)}
-        return replace(TWO_AIRCRAFT, has_external_physics=True, fleet_settings=settings)
-
-    fleet = start_fleet(create_topology("N1GF", "N2GF"))
+    fleet = start_fleet(create_named_topology("N1GF", "N2GF"))
     back_up_journal(fleet)
-    apply_topology(fleet, create_topology())
-    apply_topology(fleet, create_topology("N2GF", "N1GF"))
+    apply_topology(fleet, create_named_topology())
+    apply_topology(fleet, create_named_topology("N2GF", "N1GF"))
     replace_journal(fleet)
     release = ("uplink", "N1GF", "release-cargo", "--yes", "--gateway", fleet.api.url)
     assert (fleet.run_gerrow(*release).returncode, physics.list_actions(0)) == (2, [])

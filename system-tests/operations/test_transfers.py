@@ -11,6 +11,7 @@ import pytest
 from launcher import CreateFleet, Fleet, Machine, RecordingPhysics, Topology, wait_until
 from launcher.api import Json
 from launcher.changes import add_administrator, run_change
+from launcher.names import write_host_names
 from launcher.network import drop_packets
 from launcher.traffic import send_steady_commands
 
@@ -216,3 +217,24 @@ def test_aircraft_stays_while_the_target_cannot_reach_it(start_fleet: CreateFlee
         assert source.api.post_command("cut", "cut-fuel-valve").body.get("state") == "executed"
     wait_until(lambda: get_change()["state"] == "completed", "the transfer completes", 60)
     assert target.api.retry_command("turn", "set-heading", value=10).body["state"] == "executed"
+
+
+def test_transfer_needs_no_name_server(start_fleet: CreateFleet) -> None:
+    names = {"127.77.1.2": "fc0"}
+    write_host_names(names)
+    fleet = start_fleet(replace(TOPOLOGY, host_names=names))
+    write_host_names({})
+    assert (
+        fleet.run_gerrow("transfer", "0", "--to-gateway=1", "--timeout-s=30", "--gateway", fleet.api.url).returncode
+        == 0
+    )
+
+
+@pytest.mark.open_bug(975)
+def test_aircraft_stays_while_the_target_gets_none_of_its_datagrams(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(replace(TOPOLOGY, is_routed=True))
+    source, target = fleet.replicas
+    add_administrator(fleet)
+    with drop_packets([target], fleet.onboard, match="meta l4proto udp"):
+        result = fleet.run_gerrow("transfer", "0", "--to-gateway=1", "--timeout-s=15", "--gateway", source.api.url)
+        assert result.returncode == 3, result.stdout

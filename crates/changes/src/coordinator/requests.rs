@@ -87,8 +87,12 @@ impl Coordinator {
             (Change::Deploy(deployment), Goal::Deploy(other)) => {
                 let is_named = deployment.aircraft.is_empty() || deployment.aircraft.contains(&number);
                 let is_rollback = matches!(deployment.target, DeploymentTarget::Predecessor { .. });
-                let is_reached = is_named && !is_rollback && goals.iter().all(|goal| goal.0 != number);
-                is_reached && self.configurations.get(&number).is_some_and(|own| own.rollout.current != other.release)
+                let planned = goals.iter().find_map(|&(aircraft, goal)| match goal {
+                    Goal::Deploy(own) if aircraft == number => Some(own.release),
+                    _ => None,
+                });
+                let reached = self.configurations.get(&number).filter(|_| is_named && !is_rollback);
+                planned.or(reached.map(|own| own.rollout.current)).is_some_and(|release| release != other.release)
             }
             _ => false,
         };

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use gerrow_api::changes::HostState;
-use gerrow_configuration::Configuration;
+use gerrow_configuration::{Configuration, HostIdentity};
 use gerrow_record::ProcessSet;
 
 use super::Coordinator;
@@ -29,12 +29,12 @@ impl Coordinator {
         self.work.iter().filter_map(|(&aircraft, work)| Some((aircraft, work.find_transfer_target()?)))
     }
 
-    /// Returns the names of the hosts that run the aircraft's onboard processes.
-    pub fn list_onboard_names(&self, aircraft: u32) -> Vec<String> {
+    /// Returns the hosts that run the aircraft's onboard processes.
+    pub fn list_onboard_hosts(&self, aircraft: u32) -> Vec<HostIdentity> {
         let Some(current) = self.configurations.get(&aircraft) else { return Vec::new() };
         let indexes =
             BTreeSet::from_iter(current.topology.iter_onboard().map(|process| current.get_slot(process).host_index));
-        indexes.iter().map(|index| current.hosts[index].name.clone()).collect()
+        indexes.iter().map(|index| current.hosts[index].clone()).collect()
     }
 
     /// Returns whether the aircraft is this gateway's to change.

@@ -140,10 +140,15 @@ fn rollback_is_refused_while_its_release_is_being_deployed() {
 }
 
 #[test]
-fn current_release_is_not_reported_as_deployed_while_another_waits() {
-    let mut world = World::new(1, 6);
-    world.hosts.down.insert(1);
-    world.submit_change("next", create_deployment(create_release(1, 0), &[])).unwrap();
-    let error = world.submit_change("back", create_change(DeploymentTarget::HostExecutables, &[])).unwrap_err();
-    assert!(error.to_string().contains("gerrow changes --cancel next"), "{error}");
+fn deployment_is_refused_while_one_of_another_release_waits() {
+    // After two ticks the first deployment has named its release.
+    for tick_count in [0, 2] {
+        let mut world = World::new(1, 6);
+        world.hosts.down.extend((tick_count == 0).then_some(1));
+        world.submit_change("next", create_deployment(create_release(1, 0), &[])).unwrap();
+        (0..tick_count).for_each(|_| world.run_tick(usize::MAX));
+        assert_eq!(world.coordinator.get_configurations()[&0].rollout.current.is_some(), tick_count > 0);
+        let error = world.submit_change("back", create_change(DeploymentTarget::HostExecutables, &[])).unwrap_err();
+        assert!(error.to_string().contains("gerrow changes --cancel next"), "{error}");
+    }
 }

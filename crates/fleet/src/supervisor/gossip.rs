@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 use std::{io, thread};
 
 use gerrow_configuration::{HostRequest, exchange_with_host};
@@ -17,6 +17,8 @@ use super::store::ConfigurationStore;
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest time between two exchanges with a gateway. Each takes about 1 kB of the ground link.
 const MAX_FAR_INTERVAL: Duration = Duration::from_secs(60);
+/// For the connection and for the reply, each of which takes a round trip of the ground link.
+const FAR_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The status ports of the other hosts that keep one aircraft's configuration.
@@ -30,7 +32,7 @@ pub struct Contacts {
     pub is_far_dependent: bool,
 }
 
-/// Dropping it ends the thread.
+/// Dropping it ends the threads.
 #[derive(Default)]
 pub struct Gossip {
     contacts: Arc<Mutex<BTreeMap<u32, Contacts>>>,
@@ -41,8 +43,11 @@ pub struct Gossip {
 impl Gossip {
     pub fn start_thread(&mut self, store: Arc<ConfigurationStore>) -> io::Result<()> {
         let (contacts, (sender, announcements)) = (self.contacts.clone(), mpsc::channel());
+        let (far_contacts, far_store) = (Arc::downgrade(&contacts), store.clone());
+        thread::Builder::new().name("gossip-far".into()).spawn(move || run_far_rounds(&far_contacts, &far_store))?;
         // The next round repeats a failed exchange.
-        let exchange = move |address, aircraft: &_| _ = exchange_configurations(&store, address, aircraft);
+        let exchange =
+            move |address, aircraft: &_| _ = exchange_configurations(&store, address, aircraft, EXCHANGE_TIMEOUT);
         let run_thread = move || run_rounds(&contacts, &announcements, EXCHANGE_INTERVAL, exchange);
         thread::Builder::new().name("gossip".into()).spawn(run_thread)?;
         self.announcements = Some(sender);
@@ -106,16 +111,9 @@ fn run_rounds(
         plan_round(contacts, select_announced).iter().for_each(|(address, aircraft)| exchange(*address, aircraft));
         result == Err(RecvTimeoutError::Disconnected)
     };
-    let mut far_time = Instant::now();
     for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
-        let is_far_due = Instant::now() >= far_time;
-        if is_far_due {
-            // An aircraft's hosts start together, and should take turns.
-            far_time = Instant::now() + MAX_FAR_INTERVAL.mul_f64(rand::random());
-        }
-        let round = plan_round(contacts, |_, Contacts { near, far, is_far_dependent }| {
-            let far_count = if is_first { far.len() } else { usize::from(is_far_due && *is_far_dependent) };
-            near.iter().chain(far.choose_multiple(&mut rand::rng(), far_count)).copied().collect()
+        let round = plan_round(contacts, |_, Contacts { near, far, .. }| {
+            near.iter().chain(far.iter().filter(|_| is_first)).copied().collect()
         });
         for (address, aircraft) in &round {
             exchange(*address, aircraft);
@@ -129,14 +127,28 @@ fn run_rounds(
     }
 }
 
+/// Runs until `contacts` is dropped. It has its own thread, so that a gateway that doesn't answer delays no announcement.
+fn run_far_rounds(contacts: &Weak<Mutex<BTreeMap<u32, Contacts>>>, store: &Arc<ConfigurationStore>) {
+    let select_replica = |_, Contacts { far, is_far_dependent, .. }: &Contacts| {
+        Vec::from_iter(far.choose(&mut rand::rng()).filter(|_| *is_far_dependent).copied())
+    };
+    while let Some(round) = contacts.upgrade().map(|contacts| plan_round(&contacts, select_replica)) {
+        for (address, aircraft) in round {
+            let _ = exchange_configurations(store, address, &aircraft, FAR_EXCHANGE_TIMEOUT);
+        }
+        // An aircraft's hosts start together, and should take turns.
+        thread::sleep(MAX_FAR_INTERVAL.mul_f64(rand::random()));
+    }
+}
+
 fn exchange_configurations(
     store: &Arc<ConfigurationStore>,
     address: SocketAddrV4,
     aircraft: &BTreeSet<u32>,
+    timeout: Duration,
 ) -> io::Result<()> {
     let keys = (&store.credentials.secret_key, &store.credentials.authority_key);
-    let send_request =
-        |request| exchange_with_host(resolve_ipv4_address(address).into(), keys, &request, EXCHANGE_TIMEOUT);
+    let send_request = |request| exchange_with_host(resolve_ipv4_address(address).into(), keys, &request, timeout);
     let get_version = |&aircraft: &u32| (aircraft, store.get_configuration(aircraft).map_or(0, |own| own.version));
     let known_versions = aircraft.iter().map(get_version).collect();
     let report = send_request(HostRequest { known_versions, ..HostRequest::default() })?;

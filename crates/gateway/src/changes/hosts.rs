@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use gerrow_api::ApiError;
@@ -48,18 +48,7 @@ impl HostClient {
         let gateway_index = (!self.surveyed_hosts.contains(&host.index)).then_some(self.config.settings.gateway_index);
         let (config, request) = (self.config.clone(), HostRequest { configurations, known_versions, gateway_index });
         let exchange = move || {
-            let ip = config.host_addresses.get(host.index).copied().unwrap_or(get_alias(host.index));
-            let known_address =
-                Some(resolve_address((ip, config.status_port).into())).filter(|address| address.port() > 0);
-            let report =
-                send_request(&config, &host.name, known_address, &request).map_err(|error| error.to_string())?;
-            // `gerrow up` draws a new name at each start.
-            if (report.identity.index, report.identity.public_key) != (host.index, host.public_key) {
-                return Err(format!(
-                    "it has the key file of {}, with host index {}",
-                    report.identity.name, report.identity.index
-                ));
-            }
+            let report = exchange_with_known_host(&config, &host, &request)?;
             let verify_signature = |signed: &SignedConfiguration| {
                 signed.verify_stored_signature(&config.authority.get_key(), &config.earlier_root_keys)
             };
@@ -114,19 +103,36 @@ pub fn fetch_identity(config: &ChangeAuthority, name: &str, gets_replica: bool) 
     Ok(report.identity)
 }
 
-/// Succeeds if one of the hosts with `names` answers.
-pub fn probe_hosts(config: &ChangeAuthority, names: &[String]) -> Result<(), ApiError> {
-    let results = std::thread::scope(|scope| {
-        let start_probe = |name| scope.spawn(move || send_request(config, name, None, &HostRequest::default()));
-        let probes = Vec::from_iter(names.iter().map(String::as_str).map(start_probe));
-        Vec::from_iter(probes.into_iter().map(|probe| probe.join().expect("no probe panics")))
-    });
-    match results.iter().all(Result::is_err) {
-        true => Err(ApiError::Unavailable(format!(
-            "none of the aircraft's hosts ({}) answers it on TCP port {}",
-            names.join(", "),
-            config.status_port
-        ))),
-        false => Ok(()),
+fn exchange_with_known_host(
+    config: &ChangeAuthority,
+    host: &HostIdentity,
+    request: &HostRequest,
+) -> Result<HostReport, String> {
+    let ip = config.host_addresses.get(host.index).copied().unwrap_or(get_alias(host.index));
+    let known_address = Some(resolve_address((ip, config.status_port).into())).filter(|address| address.port() > 0);
+    let report = send_request(config, &host.name, known_address, request).map_err(|error| error.to_string())?;
+    // `gerrow up` draws a new name at each start.
+    if (report.identity.index, report.identity.public_key) != (host.index, host.public_key) {
+        return Err(format!(
+            "it has the key file of {}, with host index {}",
+            report.identity.name, report.identity.index
+        ));
     }
+    Ok(report)
+}
+
+/// Succeeds as soon as one of `hosts` has answered.
+pub fn probe_hosts(config: &Arc<ChangeAuthority>, hosts: &[HostIdentity]) -> Result<(), ApiError> {
+    let (sender, results) = mpsc::channel();
+    for host in hosts {
+        let (config, host, sender) = (config.clone(), host.clone(), sender.clone());
+        let probe = move || {
+            let result = exchange_with_known_host(&config, &host, &HostRequest::default());
+            let _ = sender.send(result.map_err(|cause| format!("{}: {cause}", host.name)));
+        };
+        std::thread::Builder::new().spawn(probe).map_err(|error| ApiError::Unavailable(error.to_string()))?;
+    }
+    drop(sender);
+    let Some(causes) = results.iter().map(Result::err).collect::<Option<Vec<_>>>() else { return Ok(()) };
+    Err(ApiError::Unavailable(format!("it reaches none of the aircraft's hosts ({})", causes.join("; "))))
 }

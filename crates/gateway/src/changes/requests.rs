@@ -25,9 +25,9 @@ pub enum ChangeCall {
 }
 
 impl ChangeCall {
-    fn get_probed_names(&self) -> Option<&[String]> {
+    fn get_probed_hosts(&self) -> Option<&[HostIdentity]> {
         let Self::Transfer(call) = self else { return None };
-        if let TransferCall::ProbeHosts { names } = &**call { Some(names) } else { None }
+        if let TransferCall::ProbeHosts { hosts } = &**call { Some(hosts) } else { None }
     }
 
     /// Returns the hosts that an `apply` adds, and those that get a gateway's replica, each with whether it does.
@@ -98,11 +98,11 @@ impl Service {
             Err(error) => return Some((request.reply, Err(ApiError::Invalid(error.to_string())))),
         };
         let names = call.list_unverified_hosts(coordinator);
-        if added_hosts.is_none() && (!names.is_empty() || call.get_probed_names().is_some()) {
+        if added_hosts.is_none() && (!names.is_empty() || call.get_probed_hosts().is_some()) {
             let (config, inputs) = (self.config.clone(), self.inputs.clone());
             let _ = std::thread::Builder::new().spawn(move || {
-                let added_hosts = Some(match call.get_probed_names() {
-                    Some(names) => probe_hosts(&config, names).map(|()| Vec::new()),
+                let added_hosts = Some(match call.get_probed_hosts() {
+                    Some(hosts) => probe_hosts(&config, hosts).map(|()| Vec::new()),
                     None => {
                         names.iter().map(|(name, gets_replica)| fetch_identity(&config, name, *gets_replica)).collect()
                     }

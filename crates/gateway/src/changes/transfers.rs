@@ -20,7 +20,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::future::select_ok;
 use gerrow_api::{ApiError, Command};
 use gerrow_changes::{Coordinator, Inventory};
-use gerrow_configuration::Configuration;
+use gerrow_configuration::{Configuration, HostIdentity};
 use gerrow_journal::replication::{Connection, GatewayService, MemberId};
 use gerrow_journal::{AircraftExport, ExportScope, JournalReader, StoredValue, ValueEdit};
 use serde::de::DeserializeOwned;
@@ -54,7 +54,7 @@ pub enum TransferCall {
     /// To the target's leader. Without `rows`, it only shows that the target commits, and can sign as the source does.
     Import { aircraft: u32, rows: Option<String>, authority_generation: u8 },
     /// To the target's leader. It fails unless that can exchange configurations with one of the hosts, which tells the others.
-    ProbeHosts { names: Vec<String> },
+    ProbeHosts { hosts: Vec<HostIdentity> },
     /// To the target's leader. The reply is its own configuration, or null until it has installed that.
     Offer { configuration: Configuration, values: Vec<StoredValue> },
 }
@@ -139,9 +139,9 @@ impl Transfers {
         for (aircraft, gateway_index) in due {
             if self.tasks.len() < MAX_RUNNING_TRANSFERS && !self.tasks.contains_key(&(aircraft, gateway_index)) {
                 let directory = self.gateway.get_data_directory().to_owned();
-                let host_names = coordinator.list_onboard_names(aircraft);
+                let hosts = coordinator.list_onboard_hosts(aircraft);
                 let transfer = Transfer {
-                    host_names,
+                    hosts,
                     gateway: self.gateway.clone(),
                     directory,
                     aircraft,
@@ -164,7 +164,7 @@ struct Transfer {
     gateway: Gateway,
     directory: PathBuf,
     /// Of the aircraft's onboard processes.
-    host_names: Vec<String>,
+    hosts: Vec<HostIdentity>,
     aircraft: u32,
     gateway_index: usize,
     authority_generation: u8,
@@ -223,7 +223,7 @@ impl Transfer {
 
         let mut pause = None;
         if !self.gateway.list_refusals().contains_key(&aircraft) {
-            call_target::<()>(&mut connection, &TransferCall::ProbeHosts { names: self.host_names.clone() }).await?;
+            call_target::<()>(&mut connection, &TransferCall::ProbeHosts { hosts: self.hosts.clone() }).await?;
             self.wait_until_commands_flow().await?;
             pause = Some(self.gateway.pause_aircraft(aircraft));
             let copy_rows = async {
