@@ -8,7 +8,7 @@ Looking up the other form first would delay a fuel cut, and would suppress a dis
 So a group's ID now contains `{aircraft}`, which every form of the command replaces. A group's `--id` without it is refused.
 
 **909.** With `--id`, a group exited with 2 (not accepted) if the gateway was unreachable, although an earlier run had executed. Only the single form knew that rule.
-Every failure before the first submission now passes through one function, which exits with 3 unless all gateways have said that they lack the aircraft.
+Every failure before the first submission now passes through one function, which exits with 3. The first fix kept 2 for an absent aircraft, and a second independent test showed that to be wrong after a retirement.
 
 **Cost.** None in time. Two tests that spelled out a group's ID now use the placeholder.
 

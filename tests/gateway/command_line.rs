@@ -168,6 +168,8 @@ fn uplink_to_several_aircraft_has_an_outcome_for_each_and_its_retry_executes_not
     let (exit_code, single_retry) = run_release("2", &["--yes", "--id", id]);
     assert_eq!((exit_code, &single_retry["id"]), (0, &retry["commands"][2]["id"]), "{single_retry}");
     assert_eq!(run_release("0,2", &["--yes", "--id", "drop"]).0, 2);
+    // An aircraft that is absent now, as after its retirement, says nothing about the earlier run.
+    assert_eq!(run_release("0,3", &["--yes", "--id", id]).0, 3);
     let down = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     assert_eq!(
         [&["--id", id][..], &[]].map(|id| run_release("0,2", &[&["--yes", "--gateway", &down], id].concat()).0),

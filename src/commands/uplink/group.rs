@@ -107,7 +107,7 @@ fn prepare_groups(
     }
     let describe_absence = |name: String| match failures.first() {
         Some(gateway) => anyhow!("no gateway that replied serves aircraft {name}; {gateway}"),
-        None => ClientError::Status { status: 404, message: format!("no gateway serves aircraft {name}") }.into(),
+        None => anyhow!("no gateway serves aircraft {name}"),
     };
     let mut selected = BTreeSet::new();
     for name in &tail_numbers {
