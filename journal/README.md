@@ -190,4 +190,4 @@ Some entries name the parts of one redesign by letters: [G](decisions/journal-id
 ## Bugs
 
 [bugs/](bugs) has one file for each bug, named by its number and its symptom. It says how the bug showed, its cause, its fix and its test.
-The [known issues](../docs/known-issues.md) list those that are open, and [flaky-tests.md](bugs/flaky-tests.md) has the causes of unreliable tests.
+The [known issues](../README.md#known-issues) list those that are open, and [flaky-tests.md](bugs/flaky-tests.md) has the causes of unreliable tests.

@@ -4,7 +4,7 @@
 
 | Subject | Now |
 |---|---|
-| "No output changes" against a liar's choice in a repair | The README says that every output is the majority's, and lists [bug 109](../../docs/known-issues.md). |
+| "No output changes" against a liar's choice in a repair | The README says that every output is the majority's, and lists [bug 109](../../README.md#known-issues). |
 | One effect "whatever disks were lost" | The record's page says what the checker judges, and MAVLink's page links to the assumption. |
 | A final `refused` that three replicas could lose | The product keeps the stronger statement (bug 30). The promise check still has its excuse (bug 110). |
 | When a gap ends | The gateway's page says that a blank or stale device needs both controllers. |
