@@ -1,0 +1,62 @@
+# Repeats of the real-process tests
+
+The aim was to find intermittent failures before CI does. Up to 12 jobs shared 6 cores, where CI gives each test two, beside builds and simulations on the machine's other 26.
+A job is one system test, one file of integrations/ or of promise_check/'s checks, or one Rust test binary. For 23 minutes, a real-time process also took some of the cores for 20 to 90 ms every 3 s.
+
+There were 3,236 runs, and 14 failed. The runs by commit: 53720558 (714), b03e276b (330), 3a7a9014 (439), 71bcb3eb (758), 18696e2d (483), f36637c1 (211), 70dabe98 (301).
+b03e276b is 3a7a9014 before a rebase, and f36637c1 had the fix of bug 953 applied.
+
+Most jobs ran under ten times, so a test that fails once in 100 runs is probably not among those below.
+Not repeated: `quiet_cores`, record/test_machine_faults.py, the distant replicas' and the slow host's tests, and most tests in virtual time. The `saturating` tests ran at most four times.
+
+| Suite | Jobs | Runs | Failed |
+|---|---|---|---|
+| crates/ | 17 | 122 | 0 |
+| integrations/, the rest | 9 | 57 | 0 |
+| integrations/browser/ | 14 | 108 | 4 |
+| scenarios/demo.toml | 1 | 6 | 0 |
+| system-tests/airframe/ | 13 | 104 | 1 |
+| system-tests/clients/ | 2 | 16 | 0 |
+| system-tests/commands/ | 27 | 230 | 1 |
+| system-tests/console/ | 1 | 8 | 0 |
+| system-tests/devices/ | 11 | 88 | 1 |
+| system-tests/flight/ | 5 | 28 | 0 |
+| system-tests/gateway/ | 27 | 201 | 0 |
+| system-tests/ground_link/ | 3 | 24 | 0 |
+| system-tests/mavlink/ | 22 | 184 | 0 |
+| system-tests/operations/ | 156 | 1317 | 4 |
+| system-tests/promise_check/ | 8 | 64 | 1 |
+| system-tests/record/ | 2 | 16 | 0 |
+| system-tests/recovery/ | 35 | 250 | 0 |
+| system-tests/status/ | 7 | 49 | 0 |
+| system-tests/test_launcher.py | 14 | 148 | 0 |
+| system-tests/upgrades/ | 10 | 80 | 0 |
+| tests/ and the root package | 17 | 136 | 2 |
+
+## The failures
+
+| Test | Commit | Failed | Cause |
+|---|---|---|---|
+| `test_overloaded_hosts_suspend_the_last_aircraft_and_resume_them` | 53720558 | 1 of 2 | The launcher waited for a reused pid, by inference. Fixed: [950](../bugs/950-launcher-waits-for-a-reused-pid.md). |
+| browser/test_events.py | b03e276b | 1 of 24 | A race in the test. Fixed: [951](../bugs/951-safe-state-precedes-the-stored-setpoint.md). Then 20 of 20 passed. |
+| browser/test_map.py | 53720558, 3a7a9014, 71bcb3eb; a full CI run | 3 of 6 | The test's replies were too slow. Fixed: [952](../bugs/952-large-reply-through-the-browser-driver.md). Then 20 of 20 passed. |
+| `test_states_match_effects_and_no_fuel_cut_is_dropped` | 3a7a9014 | 1 of 8 | A product bug. Fixed: [953](../bugs/953-unsent-command-stays-unknown.md). Then 12 of 12 passed, and 12 of 12 of a harder variant. |
+| `test_changed_fleet_flies_after_a_power_cut_of_every_host_with_every_gateway_down` | 18696e2d | 1 of 8 | By inference, it read the placement before the drained processes had exited. It and one similar test now wait, and passed 20 of 20. |
+| `aircraft_fly_on_while_each_onboard_host_is_paused_and_killed` | 53720558, b03e276b | 2 of 8; 12 of 36 further runs on the same busy cores | It permits no safe output. In the one record that was read, each process was 5 to 15 ms late for six frames. Concurrent copies failed in the same frames. Unchanged. |
+| `test_run_performs_changes_and_faults_follow_their_processes` | 53720558; a full CI run beside the same load | 1 of 8 | Starved cores: 24% and 15% of the frames were missed. The first run shed aircraft. In the second, two fuel cuts took 6 and 11 frames from their first binding, which no recorded stall excused. Unchanged. |
+| `test_fleet_that_is_changed_in_a_stop_without_apply_keeps_every_command[more_hosts_and_gateways]` | 53720558 | 1 of 8 | The hosts logged overload and shed aircraft for 35 s. Unchanged. |
+| `test_failover_adds_only_its_own_duration[0]` | 53720558 | 1 of 8 | The reply came after 2.95 s, against a limit of 2.54 s; the effect came after about 2.3 s. A fleet saturated other cores then, which stalls fsyncs. Not proven. Unchanged. |
+| `test_flight_without_faults_violates_no_clause` | b03e276b | 1 of 8 | A stall caused 0.45 s of safe output just before the last read of the events, which are stored up to 2 s later. `api.events` does not allow for that delay. Unchanged. |
+| `test_upgrade_revives_no_flight_that_829db40_has_abandoned` | b03e276b | 1 of 8 | The earlier release reported `failed`, as it does if the physics misses its 100 ms window. A full garbage collection in the test's process took 80 ms, so the imported modules are now excluded from it. That it caused this failure is not shown. |
+
+`version_names_the_commit` also failed once, because the copied tree named a later commit than its binary.
+
+## Earlier failures, and expected ones
+
+| Test | Runs | Failed | By reading |
+|---|---|---|---|
+| crates/airframe/tests/device_process | 19, and 3 separately | 0 | `query_device` reads replies until its own arrives, so the livelock is gone. |
+| `test_commands_execute_with_both_round_trips_near_their_limits` | 22 | 0 | With physics protocol 2, a late request stays executable and is bound again. Its ancestor's `failed` can't occur. The refused run's log was not available. |
+| `test_no_failed_system_call_gives_a_wrong_result_or_cause[restore]` | 26 | 0 | It accepts the next name for the replaced journal after a failed lookup. Its input is still a killed fleet, so the injected calls vary. The refused run's log was not available. |
+| The strict expected failure of bug 477 | 23 | 0 | "Failed" counts the runs in which it did not fail as expected. |
+| The newer strict expected failures | 44 | 0 | The same. |
