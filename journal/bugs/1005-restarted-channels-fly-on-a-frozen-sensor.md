@@ -1,0 +1,17 @@
+# Bug 1005: restarted channels flew on a frozen sensor alone
+
+**It is open.** The fix below is only in [a patch](../unmerged/1005-1006.patch). It passed the model check and the protocol's tests. Its run of 7,250 seeds was stopped without a result after 15,600 core-seconds; at the 2.3 s for each seed of another run, it needed 16,500.
+
+**Found by** an independent test. It is the case that the fix of bug 460 left.
+
+**How it showed.** One sensor was flagged as frozen, the others gave no sample, and two channels restarted in turn. The mode was then `flying`, on the frozen sample.
+
+**Cause.** A channel's memory of flagged samples ends with its process, and it trusted what it didn't know.
+
+**Fix.** A channel that has only ever used one sensor alone votes for no reset until that sample has changed. This needs no storage, so it also covers a restart of the hosts.
+
+**Test.** `restarted_channels_do_not_fly_on_a_frozen_sample_alone`. On real processes the aircraft now holds the safe state, and flies again once the sensor changes.
+
+**Cost.** An aircraft that starts with a single sensor flies one update of that sensor later, and never if it is constant.
+
+**Not covered.** Two frozen sensors and a silent third, after two channels restart. That can't be told from two healthy sensors of constant quantities.
