@@ -180,6 +180,8 @@ Some entries name the parts of one redesign by letters: [G](decisions/journal-id
 
 ### Reviews of the tests
 
+- [The full runs of CI](measurements/ci-runs.md)
+- [Repeats of the real-process tests](measurements/repeated-tests.md)
 - [The checks that the bug fixes changed](measurements/changed-checks-since-829db40.md)
 - [Review of the tests that groups G, E, O, M, T and R changed](measurements/changed-checks-since-b92710e.md)
 - [The checks that the redesign changed](measurements/changed-checks.md)

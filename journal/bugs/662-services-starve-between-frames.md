@@ -19,6 +19,9 @@ So the earlier guess, the relays alone, was half of it. With 600 aircraft, givin
 **Fix.** Above 20 aircraft for each core, those threads and the driver's workers get the priority just below the frames. The kernel moves a real-time thread to any core that has nothing more urgent.
 Below that density they keep normal priority, so that clients' load can't starve a small machine through the driver.
 
+On the idle machine with the fix, 1,000 aircraft on 32 cores executed 206 of 206 and 191 of 191 commands without a violation, and missed 143 and 400 of 500,000 frames. A frame took 436 µs, against 550 µs on the day of the failure, so those cores were less busy.
+An independent test saw a lower rate of commands on a dense core than before the fix in 6 of 7 noisy pairs. That was not traced.
+
 **Cost.** The services take time that the kernel's own threads would have had. The runs above show no clear change in missed frames.
 
 **Left (1010).** Where the frames alone saturate every core, a thread below them gets nothing, and a start accepts that many aircraft. That needs a capacity that follows the frame's measured cost, or shedding on one host.

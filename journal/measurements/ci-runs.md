@@ -1,0 +1,26 @@
+# The full runs of CI
+
+Four runs in a row had failed, each on other tests. This page lists the runs since, apart from one that passes on the commit that contains it. [Repeats of single tests](repeated-tests.md) have their own page.
+
+## The order of the steps
+
+Busy cores stall the idle ones of a virtual machine, and a core that is saturated at real-time priority stalls every fsync. The workspace's tests simulate, and the examples build, between their flights.
+So those now run one at a time after the other real-time tests, and so does each test that is marked `saturating`. No test's limits, timing or workload changed.
+
+## Runs
+
+| Commit | Machine | Result |
+|---|---|---|
+| e50ab808 | idle | Two failures: bugs [1033](../bugs/1033-split-votes-between-distant-replicas.md) and [1034](../bugs/1034-follower-read-against-fixed-timeouts.md), and bug [900](../bugs/900-slow-host-is-never-found.md). |
+| ddf2f1c7 | a load average of 130 to 300 from other work | Five failures, below. It was stopped after 2,429 s, in the workspace's tests. |
+
+| Failure in ddf2f1c7 | Cause |
+|---|---|
+| `test_stalled_disk_violates_only_the_record`, twice | The hosts were overloaded, and suspended aircraft, which the test forbids. |
+| `test_power_cuts_of_three_machines_in_turn_violate_nothing` | The same: its logs show suspended aircraft until the timeout. |
+| `test_run_performs_changes_and_faults_follow_their_processes` | Two commands executed 6 and 11 frames after their first binding (P3), on starved cores. We count it as bug 1010, without a trace of its record. |
+| `test_click_selects_one_of_4000_aircraft` | The test's own mock was too slow ([952](../bugs/952-large-reply-through-the-browser-driver.md)). |
+
+## Seeds
+
+With the changes to the uplink, the coordinator and the checker, the seeds 8200000 to 8204999 and 7703149 passed. Later changes to the checker were covered only by CI's seeds.
