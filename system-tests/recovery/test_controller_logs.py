@@ -3,6 +3,7 @@
 import re
 import time
 
+import pytest
 from recovery.support import SINGLE_GATEWAY, store_refusals, wait_for_final_command
 
 from launcher import CreateFleet, Machine, Process, Topology, require_setup, wait_until
@@ -23,6 +24,8 @@ def read_memory_kib(process: Process) -> int:
     return int(re.findall(r"RssAnon:\s*(\d+)", process.read_thread_files("status")[0])[0])
 
 
+@pytest.mark.open_bug(954)
+@pytest.mark.intermittent
 def test_memory_does_not_grow_with_the_commands(create_fleet: CreateFleet) -> None:
     fleet = create_fleet(SINGLE_GATEWAY)
     # Entries wait in memory during an fsync, so the log is on a tmpfs, which other tests' writes can't delay.
