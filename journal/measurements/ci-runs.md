@@ -14,6 +14,7 @@ So those now run one at a time after the other real-time tests, and so does each
 | e50ab808 | idle | Two failures: bugs [1033](../bugs/1033-split-votes-between-distant-replicas.md) and [1034](../bugs/1034-follower-read-against-fixed-timeouts.md), and bug [900](../bugs/900-slow-host-is-never-found.md). |
 | ddf2f1c7 | a load average of 130 to 300 from other work | Five failures, below. It was stopped after 2,429 s, in the workspace's tests. |
 | fbb8a535 | idle | `test_memory_does_not_grow_with_the_commands` failed: bug [954](../bugs/954-controller-memory-grows-once.md), which is open. It was stopped during the system tests. |
+| 30927856 | idle | Complete in 2,141 s. Only `test_added_removed_and_reordered_hosts_move_only_what_they_must` failed: [955](../bugs/955-placement-read-before-an-exit.md). |
 
 | Failure in ddf2f1c7 | Cause |
 |---|---|

@@ -248,9 +248,15 @@ def test_added_removed_and_reordered_hosts_move_only_what_they_must(
                 hosts[key].add(machine.address)
         return {key: addresses for key, addresses in hosts.items() if not key[1].startswith(("airframe", "relay:"))}
 
+    def count_processes() -> dict[tuple[int, str], int]:
+        return {key: len(addresses) for key, addresses in list_hosts().items()}
+
+    expected_counts = count_processes()
     for indexes in [(0, 1, 2, 3, 4, 5, 6), (0, 1, 2, 3, 4, 5, 6, 7), (0, 1, 3, 4, 5, 6, 7), (5, 7, 0, 4, 1, 6, 3)]:
         old_hosts, old_addresses = list_hosts(), set(fleet.topology.addresses)
         change_topology(fleet, replace(topology, onboard_indexes=indexes))
+        # A change is complete before its old processes have exited.
+        wait_until(lambda: count_processes() == expected_counts, "no process runs on its old and its new host", 5)
         changed_addresses = old_addresses ^ set(fleet.topology.addresses)
         moves = [old_hosts[key] ^ addresses for key, addresses in list_hosts().items() if old_hosts[key] != addresses]
         assert bool(moves) == bool(changed_addresses)
