@@ -28,10 +28,13 @@ MAX_STATUS_AGE_NS = SECOND_NS // 2
 MIN_REPORTED_SAFE_OUTPUT_NS = 3 * SECOND_NS // 10
 
 
+def is_safe_output(request: PhysicsRequest) -> bool:
+    return encode_output(request.controls) == encode_output(SAFE_OUTPUT)
+
+
 def list_safe_intervals(requests: list[PhysicsRequest]) -> list[tuple[int, int]]:
     """Returns the first and the last time of each safe output, except the one with which the flight begins."""
-    groups = itertools.groupby(requests, lambda request: encode_output(request.controls) == encode_output(SAFE_OUTPUT))
-    runs = [list(group) for is_safe, group in groups if is_safe]
+    runs = [list(group) for is_safe, group in itertools.groupby(requests, is_safe_output) if is_safe]
     return [(run[0].time_ns, run[-1].time_ns) for run in runs if run[0] is not requests[0]]
 
 
@@ -70,19 +73,39 @@ def check_status(flight: Flight, reading: Json, safe_intervals: list[tuple[int, 
             yield flight.report_violation("api.status", f"at {end_ns}, an isolated replica answers: {reading}")
 
 
-def check_events(flight: Flight, events: list[Json], safe_intervals: list[tuple[int, int]]) -> Iterator[Violation]:
+def get_identity(event: Json) -> tuple[object, ...]:
+    return event["time_unix_us"], event["kind"], event["process"], event["lane"], event["cause"]
+
+
+def check_safe_states(flight: Flight, views: Views, safe_intervals: list[tuple[int, int]]) -> Iterator[Violation]:
+    """An event is stored about 2 s late, so one from just before the final read is only in the streams."""
+    final = views.final_states[0]
+    stored = {get_identity(event): event["kind"] for event in list_own(flight, final["events"])}
+    items = (item for item in itertools.chain(*views.streams) if item["end_ns"] > final["start_ns"])
+    streamed = list_own(flight, [item["data"] for item in items if item["event"] == "event"])
+    kinds = Counter(stored.values())
+    later_kinds = Counter({get_identity(e): e["kind"] for e in streamed if get_identity(e) not in stored}.values())
+    safe_count = sum(
+        end_ns - start_ns > MIN_REPORTED_SAFE_OUTPUT_NS and start_ns < final["start_ns"]
+        for start_ns, end_ns in safe_intervals
+    )
+    open_count = kinds["safe_state_entered"] - kinds["safe_state_left"]
+    is_paired = 0 <= open_count <= min(1, later_kinds["safe_state_left"])
+    if (kinds + later_kinds)["safe_state_entered"] < safe_count or not is_paired:
+        detail = f"the physics had {safe_count} safe outputs, the events {kinds}, and later {later_kinds}"
+        yield flight.report_violation("api.events", detail)
+
+
+def check_events(flight: Flight, views: Views, safe_intervals: list[tuple[int, int]]) -> Iterator[Violation]:
     """Compares counts, since an event's time is on a clock that the faults change."""
-    identities = Counter((e["time_unix_us"], e["kind"], e["process"], e["lane"], e["cause"]) for e in events)
-    for identity in (identity for identity, count in identities.items() if count > 1):
+    events = list_own(flight, views.final_states[0]["events"])
+    for identity in (identity for identity, count in Counter(map(get_identity, events)).items() if count > 1):
         yield flight.report_violation("api.events", f"stored twice: {identity}")
     for event in (event for event in events if event["kind"] == "excluded"):
         yield flight.report_violation("F1.exclusion", f"a healthy channel was excluded: {event}")
     if flight.list_journal_losses(0, END_OF_TIME_NS):
         return
-    kinds = Counter(event["kind"] for event in events)
-    safe_count = sum(end_ns - start_ns > MIN_REPORTED_SAFE_OUTPUT_NS for start_ns, end_ns in safe_intervals)
-    if kinds["safe_state_entered"] < safe_count or kinds["safe_state_entered"] != kinds["safe_state_left"]:
-        yield flight.report_violation("api.events", f"the physics had {safe_count} safe outputs, the events {kinds}")
+    yield from check_safe_states(flight, views, safe_intervals)
     restarts = Counter(get_label(e["process"], e["lane"]) for e in events if e["kind"] == "restarted")
     end_ns = min((fault.start_ns for fault in flight.faults if fault.kind == "retirement"), default=END_OF_TIME_NS)
     faults = (fault for fault in flight.faults if fault.kind == "kill" and fault.end_ns < end_ns)
@@ -102,4 +125,4 @@ def check_statuses(flight: Flight, views: Views, requests: list[PhysicsRequest])
     for replica in range(len(flight.gateways)):
         own = [reading for reading in readings if reading["replica"] == replica]
         yield from check_alerts(flight, own, list_own(flight, views.acknowledgements))
-    yield from check_events(flight, list_own(flight, views.final_states[0]["events"]), safe_intervals)
+    yield from check_events(flight, views, safe_intervals)

@@ -13,6 +13,7 @@ from promise_check.flight import END_OF_TIME_NS, SECOND_NS, Fault, Flight
 from promise_check.gaps import GapHistory
 from promise_check.physics import PhysicsRequest, read_physics_log
 from promise_check.setpoints import is_slewing_to
+from promise_check.statuses import is_safe_output
 
 
 @pytest.fixture(scope="module")
@@ -81,6 +82,29 @@ def fly_headings_late(evidence):
 
 def hold_safe_output(evidence):
     hold_controls(evidence, SAFE_OUTPUT)
+
+
+def drop_safe_states(evidence):
+    """A stall of the cores can have caused real ones."""
+    for state in evidence.views.final_states:
+        state["events"] = [event for event in state["events"] if not event["kind"].startswith("safe_state")]
+    for items in evidence.views.streams:
+        items[:] = [item for item in items if not item["data"].get("kind", "").startswith("safe_state")]
+    evidence.physics.requests = [request for request in evidence.physics.requests if not is_safe_output(request)]
+
+
+def hide_safe_output(evidence):
+    drop_safe_states(evidence)
+    hold_safe_output(evidence)
+
+
+def create_event(kind):
+    return {"aircraft": 0, "event_id": 0, "time_unix_us": 0, "kind": kind} | dict.fromkeys(["process", "lane", "cause"])
+
+
+def leave_safe_state_open(evidence):
+    drop_safe_states(evidence)
+    evidence.views.final_states[0]["events"].append(create_event("safe_state_entered"))
 
 
 def reverse_issue_times(evidence):
@@ -153,6 +177,9 @@ def show_initial_setpoints(evidence):
 
 
 def drop_alert(evidence):
+    evidence.views.acknowledgements.clear()
+    for reading in evidence.views.statuses:
+        reading["status"]["unacknowledged_alert"] = None
     evidence.views.statuses[0]["status"]["unacknowledged_alert"] = {"time_unix_us": END_OF_TIME_NS}
 
 
@@ -187,7 +214,7 @@ CORRUPTIONS = {
     "api.stream": [drop_streamed_command, repeat_streamed_command],
     "api.status": [show_initial_setpoints, hold_safe_output, answer_in_isolation],
     "api.alert": [drop_alert, keep_acknowledged_alert],
-    "api.events": [hold_safe_output, restart_without_event],
+    "api.events": [hide_safe_output, leave_safe_state_open, restart_without_event],
 }
 
 
@@ -199,6 +226,16 @@ def test_flight_without_faults_violates_no_clause(evidence):
 def test_corruption_violates_its_clause(evidence, clause, corrupt):
     corrupt(evidence)
     assert clause in list_violated_clauses(evidence)
+
+
+@pytest.mark.parametrize("stored_count", [0, 1])
+def test_safe_state_can_be_stored_after_the_final_read(evidence, stored_count):
+    """Bug 1200."""
+    hide_safe_output(evidence)
+    events = [create_event("safe_state_entered"), create_event("safe_state_left")]
+    evidence.views.final_states[0]["events"] += events[:stored_count]
+    evidence.views.streams[0] += [{"event": "event", "data": event, "end_ns": END_OF_TIME_NS} for event in events]
+    assert "api.events" not in list_violated_clauses(evidence)
 
 
 @pytest.mark.parametrize(
