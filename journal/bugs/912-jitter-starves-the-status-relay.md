@@ -4,7 +4,7 @@ An independent test found this regression of bug 1032's fix: with 28 aircraft an
 
 **Cause.** The status window took any round trip of 75 ms above the shortest for a queue, and stayed at two statuses.
 
-**Fix.** The path from the follower carries no statuses, so the range of its delays measures jitter alone. A round trip may exceed its base by six times that range, up to 450 ms.
+**Fix.** The path from the follower carries no statuses, so the range of its delays measures jitter alone. A round trip may exceed its base by six times that range, up to 450 ms. [Bug 1300](1300-jitter-allowance-hides-a-queue.md) narrowed that.
 
 **What failed.** Three times the range: 400 simulated aircraft still waited 7 s for a status. The difference between consecutive delays underestimates jitter on an ordered connection. A fixed limit above 400 ms is simpler, but was not tried, since it allows a queue of that length on every narrow link.
 

@@ -251,6 +251,14 @@ impl Replica {
         self.peers[index] = Peer::default();
     }
 
+    /// Replaces the election timeout, which the library draws from an unseeded generator, by a function of the boot and the term.
+    #[cfg(test)]
+    pub fn seed_election_timeout(&mut self) {
+        use rand::{Rng, SeedableRng};
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(self.boot ^ self.get_term());
+        self.node.raft.set_randomized_election_timeout(random.random_range(ELECTION_TICKS));
+    }
+
     /// Call it every [`TICK_NS`], and only once after a pause.
     pub fn handle_tick(&mut self, now_ns: i64, now_unix_ms: u64) {
         self.advance_recovery(now_ns, now_unix_ms);

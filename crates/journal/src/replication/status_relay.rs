@@ -14,8 +14,8 @@ use super::replica::Echo;
 
 /// Above the jitter that the two replicas' ticks cause, and far below the election timeout.
 const MAX_QUEUE_DELAY_NS: i64 = 75 * MILLISECOND_NS;
-/// A round trip may also exceed its base by this multiple of the jitter: one for each direction, and a margin for few samples.
-const JITTER_MULTIPLIER: i64 = 6;
+/// The outbound delay may also exceed its base by this multiple of the jitter, which few samples underestimate.
+const JITTER_MULTIPLIER: i64 = 4;
 /// Limits that excess to the longest supported round trip and two ticks.
 const MAX_JITTER_NS: i64 = 450 * MILLISECOND_NS / JITTER_MULTIPLIER;
 /// The time in which the range of the return delays shrinks to about a third, once the delay is constant.
@@ -83,24 +83,24 @@ impl StatusRelay {
         (status_count > 0).then(|| aircraft.filter_map(|aircraft| self.waiting_statuses.remove(&aircraft)).collect())
     }
 
-    /// Returns the width of `return_delay_range_ns`, after extending it to `echo`.
-    fn update_jitter_ns(&mut self, Echo { sent_ns, return_delay_ns, .. }: Echo) -> i64 {
+    /// Extends `return_delay_range_ns` to `echo`, and returns it.
+    fn update_return_delay_range_ns(&mut self, Echo { sent_ns, return_delay_ns, .. }: Echo) -> (i64, i64) {
         let elapsed_ns = (sent_ns - std::mem::replace(&mut self.last_echo_ns, sent_ns)).clamp(0, JITTER_DECAY_NS);
         let decay_bound_ns = |bound_ns: i64| {
             let distance_ns = (bound_ns - return_delay_ns).clamp(-MAX_JITTER_NS, MAX_JITTER_NS);
             return_delay_ns + distance_ns - distance_ns * elapsed_ns / JITTER_DECAY_NS
         };
         let (low_ns, high_ns) = self.return_delay_range_ns.unwrap_or((return_delay_ns, return_delay_ns));
-        let (low_ns, high_ns) =
-            (decay_bound_ns(low_ns.min(return_delay_ns)), decay_bound_ns(high_ns.max(return_delay_ns)));
-        self.return_delay_range_ns = Some((low_ns, high_ns));
-        (high_ns - low_ns).min(MAX_JITTER_NS)
+        let range_ns = (decay_bound_ns(low_ns.min(return_delay_ns)), decay_bound_ns(high_ns.max(return_delay_ns)));
+        *self.return_delay_range_ns.insert(range_ns)
     }
 
     fn adapt_window(&mut self, echo: Echo, acknowledged_count: usize, now_ns: i64) {
         self.base_round_trip_ns = self.base_round_trip_ns.min(echo.round_trip_ns);
-        let max_excess_ns = MAX_QUEUE_DELAY_NS.max(JITTER_MULTIPLIER * self.update_jitter_ns(echo));
-        if echo.round_trip_ns - self.base_round_trip_ns <= max_excess_ns {
+        let (low_ns, high_ns) = self.update_return_delay_range_ns(echo);
+        let outbound_excess_ns = echo.round_trip_ns - self.base_round_trip_ns - (echo.return_delay_ns - low_ns);
+        let jitter_ns = (high_ns - low_ns).min(MAX_JITTER_NS);
+        if outbound_excess_ns <= MAX_QUEUE_DELAY_NS.max(JITTER_MULTIPLIER * jitter_ns) {
             let growth = if self.last_decrease_ns.is_some() { GROWTH_AFTER_DECREASE } else { 1.0 };
             self.window_statuses += growth * acknowledged_count.min(self.waiting_aircraft.len()) as f64;
         } else if self.window_statuses >= MIN_WINDOW_STATUSES + 1.0 {

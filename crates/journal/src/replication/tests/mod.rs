@@ -241,6 +241,7 @@ impl Simulation {
             }
         }
         if (now_ns + index as i64 * STEP_NS) % TICK_NS == 0 {
+            replica.seed_election_timeout();
             replica.handle_tick(now_ns, (now_ns / MILLISECOND_NS) as u64);
         }
         let shown = self.shown.entry(if self.is_lossless { 0 } else { get_epoch(replica.get_term()) }).or_default();

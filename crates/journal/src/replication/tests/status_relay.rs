@@ -11,13 +11,19 @@ const REFRESH_INTERVAL_NS: i64 = 400 * MILLISECOND_NS;
 
 /// Relays for 20 s. Returns the longest delay of a message beyond the link's latency, and the longest time between two
 /// statuses of one aircraft in the second half.
-fn measure_relay_ms(aircraft_count: u32, rate_kbit_s: i64, round_trip_ms: i64) -> (i64, i64) {
-    measure_jittered_relay_ms(aircraft_count, rate_kbit_s, round_trip_ms, 0)
+fn measure_relay_ms(seed: u64, aircraft_count: u32, rate_kbit_s: i64, round_trip_ms: i64) -> (i64, i64) {
+    measure_jittered_relay_ms(seed, aircraft_count, rate_kbit_s, round_trip_ms, 0)
 }
 
 /// Like [`measure_relay_ms`], with a random delay of up to `jitter_ms` added in each direction.
-fn measure_jittered_relay_ms(aircraft_count: u32, rate_kbit_s: i64, round_trip_ms: i64, jitter_ms: i64) -> (i64, i64) {
-    let mut simulation = start_distant_group(1, round_trip_ms);
+fn measure_jittered_relay_ms(
+    seed: u64,
+    aircraft_count: u32,
+    rate_kbit_s: i64,
+    round_trip_ms: i64,
+    jitter_ms: i64,
+) -> (i64, i64) {
+    let mut simulation = start_distant_group(seed, round_trip_ms);
     let ([leader, follower, _], mut relay) = (simulation.find_roles(), StatusRelay::default());
     let (start_ns, status) = (simulation.now_ns, create_healthy_status());
     let (mut sent_times_ns, mut max_delay_ns, mut max_interval_ns) = (vec![start_ns; aircraft_count as usize], 0, 0);
@@ -47,22 +53,22 @@ fn measure_jittered_relay_ms(aircraft_count: u32, rate_kbit_s: i64, round_trip_m
     (max_delay_ns / MILLISECOND_NS, max_interval_ns / MILLISECOND_NS)
 }
 
-/// Bug 1032.
+/// Bugs 1032 and 1300.
 #[test]
 fn statuses_build_no_queue_on_a_narrow_link() {
-    for (aircraft_count, round_trip_ms) in [(20, 0), (200, 0), (40, 400)] {
-        let (delay_ms, interval_ms) = measure_relay_ms(aircraft_count, 160, round_trip_ms);
-        assert!(delay_ms < 250, "{aircraft_count} aircraft: a message waited {delay_ms} ms");
+    for (seed, (aircraft_count, round_trip_ms)) in (0..60).zip([(20, 0), (200, 0), (40, 400)].into_iter().cycle()) {
+        let (delay_ms, interval_ms) = measure_relay_ms(seed, aircraft_count, 160, round_trip_ms);
+        assert!(delay_ms < 250, "seed {seed}, {aircraft_count} aircraft: a message waited {delay_ms} ms");
         // The smallest window has two statuses. Each occupies the link for 30 ms, and their echo waits for two ticks.
         let max_interval_ms = i64::from(aircraft_count) / 2 * (round_trip_ms + 150) + 400;
-        assert!(interval_ms < max_interval_ms, "{aircraft_count} aircraft: {interval_ms} ms");
+        assert!(interval_ms < max_interval_ms, "seed {seed}, {aircraft_count} aircraft: {interval_ms} ms");
     }
 }
 
 #[test]
 fn wide_link_carries_every_status() {
     for round_trip_ms in [0, 400] {
-        let (_, interval_ms) = measure_relay_ms(2000, 1_000_000, round_trip_ms);
+        let (_, interval_ms) = measure_relay_ms(1, 2000, 1_000_000, round_trip_ms);
         assert!(interval_ms <= 450, "round trip {round_trip_ms} ms: {interval_ms} ms between two statuses");
     }
 }
@@ -71,7 +77,7 @@ fn wide_link_carries_every_status() {
 #[test]
 fn wide_link_with_jitter_carries_every_status() {
     for (round_trip_ms, jitter_ms) in [(100, 100), (0, 50), (0, 100), (0, 200), (20, 30), (300, 50)] {
-        let (_, interval_ms) = measure_jittered_relay_ms(400, 1_000_000, round_trip_ms, jitter_ms);
+        let (_, interval_ms) = measure_jittered_relay_ms(1, 400, 1_000_000, round_trip_ms, jitter_ms);
         assert!(interval_ms <= 800, "round trip {round_trip_ms} ms, jitter {jitter_ms} ms: interval {interval_ms} ms");
     }
 }
