@@ -4,6 +4,8 @@
 //! lanes announce any other outcome, and a channel that has reason to doubt asks them. A wrong assumption costs a vote
 //! and never a wrong output.
 
+use std::ops::Range;
+
 use gerrow_record::{Digest, Epoch, FRAME_NS, Frame, Note, Process};
 
 use super::states::{Base, Computed, MAX_PARENT_AGE_FRAMES, StateCache};
@@ -12,6 +14,9 @@ use crate::context::Context;
 use crate::lane_view::LaneView;
 use crate::message::{Derivation, FrameRecord, Lock, Message, Sample, StateChunk, Status};
 use crate::rounds::LeakyBucket;
+
+/// The delay after a failed transfer is below 2 to the power of this, in frames.
+const MAX_BACKOFF_EXPONENT: u8 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Parent {
@@ -31,6 +36,10 @@ pub struct ParentTracker {
     peer_parents: [Option<(Frame, Digest)>; 3],
     peer_parent_frame: Frame,
     transfer: Option<Box<Transfer>>,
+    /// How many transfers in a row have expired with a part of the state.
+    transfer_failure_count: u8,
+    /// The frames whose state is not fetched, after such a failure.
+    backoff_frames: Range<Frame>,
     /// The frame of the latest status request.
     last_request: Option<Frame>,
     requests: LeakyBucket,
@@ -84,7 +93,7 @@ impl ParentTracker {
     pub fn handle_chunk(&mut self, peer: usize, chunk: &StateChunk, context: &mut Context) {
         if let Some(computed) = self.transfer.as_mut().and_then(|transfer| transfer.add_chunk(peer, chunk)) {
             context.record_note(Note::StateFetched);
-            self.transfer = None;
+            (self.transfer, self.transfer_failure_count) = (None, 0);
             self.states.insert_computed(computed);
             self.states.recompute_pending(&*context.endpoint.law);
         }
@@ -166,8 +175,17 @@ impl ParentTracker {
     /// P5: fetches the state of a recent lock that can't be recomputed.
     pub fn fetch_state(&mut self, frame: Frame, context: &mut Context) {
         let is_recent = |record: &FrameRecord| (record.frame..=record.frame + MAX_PARENT_AGE_FRAMES).contains(&frame);
+        // The frames chosen during a transfer are recomputed afterwards, so a newer one doesn't restart it.
+        let expired = self.transfer.take_if(|transfer| !is_recent(&transfer.record));
+        // Several aircraft's transfers may share a link that is fast enough only for some of them at a time.
+        if let Some(record) = expired.filter(|transfer| transfer.has_partial_state()).map(|transfer| transfer.record) {
+            self.transfer_failure_count = self.transfer_failure_count.wrapping_add(1);
+            let exponent = self.transfer_failure_count.saturating_add(1).min(MAX_BACKOFF_EXPONENT);
+            self.backoff_frames = record.frame..frame + u64::from(record.compute_digest().0[0]) % (1 << exponent);
+        }
         let lock = self.lanes.get_lock().filter(|lock| self.states.get_computed(lock.get_digest()).is_none());
-        let Some(missing) = lock.and_then(Lock::get_record).filter(|record| is_recent(record)) else {
+        let is_due = |record: &&FrameRecord| is_recent(record) && !self.backoff_frames.contains(&record.frame);
+        let Some(missing) = lock.and_then(Lock::get_record).filter(is_due) else {
             self.transfer = None;
             return;
         };
@@ -175,8 +193,7 @@ impl ParentTracker {
         if self.states.get_computed(missing.parent).is_some() && !context.wait_in_frame(missing.frame, FRAME_NS / 2) {
             return;
         }
-        // The frames chosen during a transfer are recomputed afterwards, so a newer one doesn't restart it.
-        self.transfer.take_if(|transfer| !is_recent(&transfer.record));
-        self.transfer.get_or_insert_with(|| Box::new(Transfer::new(missing.clone()))).request_chunks(context);
+        let create_transfer = || Transfer::new(missing.clone()).with_failure_count(self.transfer_failure_count).into();
+        self.transfer.get_or_insert_with(create_transfer).request_chunks(context);
     }
 }

@@ -24,20 +24,38 @@ pub fn iter_sensors(mask: SensorMask) -> impl Iterator<Item = Process> {
     (0..3).filter(move |sensor| mask & (1 << sensor) != 0).map(|sensor| Process::SENSORS[sensor])
 }
 
+#[derive(Clone, Debug, Default)]
+enum SensorEvidence {
+    #[default]
+    Absent,
+    /// Each record since this boot has used this sample alone. An earlier boot may have seen it flagged.
+    Constant(Box<Values>),
+    Flagged(Box<Values>),
+    /// Its sample has changed, or sensor selection has compared it with another.
+    Trusted,
+}
+
 /// The samples that sensor selection has flagged as frozen. A reset starts the selection anew, and would use them.
 #[derive(Clone, Debug, Default)]
-pub struct FrozenSamples([Option<Box<Values>>; 3]);
+pub struct FrozenSamples([SensorEvidence; 3]);
 
 impl FrozenSamples {
-    /// Returns whether a record uses only samples that an earlier record has flagged.
+    /// Returns whether a record uses only samples that an earlier record has flagged, or may have flagged.
     pub fn observe_record(&mut self, flags: SensorFlags, samples: &Samples) -> bool {
+        use SensorEvidence::{Absent, Constant, Flagged, Trusted};
         let SensorFlags { used, frozen, .. } = flags;
-        for (sensor, (stored, sample)) in self.0.iter_mut().zip(samples).enumerate() {
-            if (used | frozen) & 1 << sensor != 0 && sample.is_some() && stored.as_deref() != sample.as_ref() {
-                *stored = sample.as_ref().filter(|_| frozen & 1 << sensor != 0).cloned().map(Box::new);
-            }
+        for (sensor, (evidence, sample)) in self.0.iter_mut().zip(samples).enumerate() {
+            let Some(sample) = sample.as_ref().filter(|_| (used | frozen) & 1 << sensor != 0) else { continue };
+            *evidence = match &*evidence {
+                Flagged(stored) if **stored == *sample => continue,
+                _ if frozen & 1 << sensor != 0 => Flagged(sample.clone().into()),
+                _ if used.count_ones() > 1 => Trusted,
+                Constant(stored) if **stored == *sample => continue,
+                Absent => Constant(sample.clone().into()),
+                _ => Trusted,
+            };
         }
-        used != 0 && used & create_mask(|sensor| self.0[sensor].is_none()) == 0
+        used != 0 && used & create_mask(|sensor| matches!(self.0[sensor], Absent | Trusted)) == 0
     }
 }
 

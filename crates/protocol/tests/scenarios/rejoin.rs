@@ -85,6 +85,52 @@ fn p5_restarted_channel_rejoins_within_10_frames_with_64_kib_of_state_at_1_perce
     check_rejoins(aircraft, 10);
 }
 
+/// Makes each channel's datagrams queue for a link of `rate_mbit_s`.
+fn limit_channel_links(aircraft: &mut Aircraft, rate_mbit_s: i64) {
+    let mut idle_times_ns = [0; 3];
+    aircraft.rewrite_packets(move |packet| {
+        let Some(index) = Process::CHANNELS.iter().position(|&channel| channel == packet.sender) else { return };
+        let byte_count = if let Message::StateChunk(chunk) = &packet.message { chunk.bytes.len() + 100 } else { 100 };
+        idle_times_ns[index] = packet.sent_ns.max(idle_times_ns[index]) + byte_count as i64 * 8000 / rate_mbit_s;
+        packet.delay_ns += idle_times_ns[index] - packet.sent_ns;
+    });
+}
+
+/// Bug 1006. At 4 Mbit/s the state takes longer than a parent is kept, so the channel rejoins only without the limit.
+#[test]
+fn p5_transfer_of_64_kib_of_state_on_a_slow_link_costs_no_frame() {
+    for (rate_mbit_s, is_rate_sufficient) in [(10, true), (4, false)] {
+        let mut aircraft = Aircraft::new_stopped();
+        aircraft.law = Arc::new(PaddedLaw(aircraft.law.clone()));
+        aircraft.start_all();
+        limit_channel_links(&mut aircraft, rate_mbit_s);
+        aircraft.restart_process(CHANNEL_B, Disk::Empty);
+        aircraft.history.events.clear();
+        assert_eq!(aircraft.run_frames(if is_rate_sufficient { 10 } else { 200 }), 0, "rate_mbit_s {rate_mbit_s}");
+        assert_eq!(aircraft.history.has_voted_for_applied(CHANNEL_B), is_rate_sufficient);
+        aircraft.clear_filters();
+        aircraft.wait_until(50, |aircraft| aircraft.history.has_voted_for_applied(CHANNEL_B));
+    }
+}
+
+#[test]
+fn p5_peer_that_sends_one_chunk_for_each_request_does_not_prevent_a_rejoin() {
+    for slow_peer in [CHANNEL_A, CHANNEL_C] {
+        let mut aircraft = Aircraft::new_stopped();
+        aircraft.law = Arc::new(PaddedLaw(aircraft.law.clone()));
+        aircraft.start_all();
+        aircraft.rewrite_packets(move |packet| match &mut packet.message {
+            Message::StateRequest { chunk_mask, .. } if packet.receiver == slow_peer => {
+                *chunk_mask &= chunk_mask.wrapping_neg()
+            }
+            _ => {}
+        });
+        aircraft.restart_process(CHANNEL_B, Disk::Empty);
+        aircraft.history.events.clear();
+        aircraft.wait_until(20, |aircraft| aircraft.history.has_voted_for_applied(CHANNEL_B));
+    }
+}
+
 #[test]
 fn p5_one_healthy_channel_holds_the_safe_state_after_5_missed_frames_and_refuses_uplinks() {
     for survivor in Process::CHANNELS {

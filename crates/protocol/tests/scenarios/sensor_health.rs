@@ -4,7 +4,7 @@ use gerrow_protocol::message::{Message, Sample};
 use gerrow_record::Process;
 use gerrow_uplink::Health;
 
-use crate::harness::{Aircraft, get_keys};
+use crate::harness::{Aircraft, Disk, get_keys};
 
 const SENSOR: Process = Process::SENSORS[1];
 
@@ -86,4 +86,29 @@ fn reset_does_not_fly_on_a_frozen_sample_alone() {
         aircraft.drop_packets(|packet| packet.sender != SENSOR && matches!(packet.message, Message::Sample(_)));
         aircraft.wait_until(20, |aircraft| aircraft.is_flying());
     }
+}
+
+/// Bug 1005.
+#[test]
+fn restarted_channels_do_not_fly_on_a_frozen_sample_alone() {
+    let mut aircraft = Aircraft::start_flying();
+    let drop_other_samples = |aircraft: &mut Aircraft| {
+        aircraft.drop_packets(|packet| packet.sender != SENSOR && matches!(packet.message, Message::Sample(_)))
+    };
+    aircraft.rewrite_packets(|packet| {
+        if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
+            sample.values.fill(1.0);
+            *sample = Sample::new(get_keys(SENSOR), sample.frame, sample.values.clone());
+        }
+    });
+    assert_eq!(aircraft.run_frames(50), 0);
+    drop_other_samples(&mut aircraft);
+    aircraft.run_frames(5);
+    for channel in Process::CHANNELS {
+        aircraft.restart_process(channel, Disk::Empty);
+        assert_eq!(aircraft.run_frames(50), 50, "after the restart of {channel}");
+    }
+    aircraft.clear_filters();
+    drop_other_samples(&mut aircraft);
+    aircraft.wait_until(20, |aircraft| aircraft.is_flying());
 }
