@@ -154,6 +154,26 @@ def test_only_gateway_with_a_stale_journal_revives_no_token(start_fleet: CreateF
     assert list_statuses([machine], token) + list_statuses([machine], fleet.token) == [401, 200]
 
 
+def test_unreadable_file_of_revocations_is_kept_and_read_again(start_fleet: CreateFleet) -> None:
+    """Bug 946. A symbolic link to a directory fails each read, also for root."""
+    fleet = start_fleet(Topology(has_tokens=True))
+    machine, tokens = fleet.replicas[0], [add_operator(fleet, name) for name in ("earlier", "later")]
+    snapshot, path = machine.take_snapshot(), machine.get_data_directory("gateway") / "revoked-tokens"
+    run_token(fleet, "revoke", "earlier")
+    machine.kill()
+    shutil.copytree(snapshot / "gateway-0", path.parent, dirs_exist_ok=True)
+    original_path, target = path.rename(fleet.root / "original"), fleet.root / "target"
+    target.symlink_to(fleet.root)
+    path.symlink_to(target)
+    machine.start()
+    run_token(fleet, "revoke", "later")
+    wait_until(lambda: "revoked-tokens: Is a directory" in machine.read_log(), "the gateway names the file", 30)
+    (fleet.root / "repaired").symlink_to(original_path)
+    (fleet.root / "repaired").replace(target)
+    wait_until(lambda: list_statuses([machine], tokens[0]) == [401], "the earlier revocation applies", 30)
+    assert list_statuses([machine], tokens[1]) + list_statuses([machine], fleet.token) == [401, 200]
+
+
 def test_replica_that_two_stale_ones_outvote_restores_its_revocation(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(REPLICAS)
     token = add_operator(fleet, "former")
@@ -265,3 +285,21 @@ def test_operators_outlast_a_crash_after_the_migration(start_fleet: CreateFleet,
     machine.start()
     assert list_statuses([machine], fleet.token) == [200]
     assert not (directory / "token-import-due").exists()
+
+
+def test_upgrade_waits_for_a_token_file_that_cannot_be_used(start_fleet: CreateFleet, binary: Path) -> None:
+    """Bug 946."""
+    fleet = start_fleet(Topology(has_tokens=True), get_release("b92710e"))
+    [machine], token_file = fleet.replicas, fleet.replicas[0].directory / "tokens.json"
+    fleet.stop_machines()
+    token_file.chmod(0o644)
+    fleet.binary = binary
+    fleet.start_machines()
+
+    def is_import_blocked() -> bool:
+        reply = machine.api.send_request("GET", "/v1/operator")
+        return reply.status == 503 and "repair or remove" in reply.body["error"]
+
+    wait_until(is_import_blocked, "the gateway reports the token file", 30)
+    token_file.chmod(0o600)
+    wait_until(lambda: machine.api.send_request("GET", "/v1/operator").status == 200, "the token is valid", 30)

@@ -12,6 +12,7 @@
 //! See `journal/decisions/fleet-record.md`.
 
 mod exchange;
+mod revocation_file;
 mod shared_refresh;
 mod store;
 #[cfg(test)]

@@ -11,19 +11,19 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use gerrow_api::ApiError;
 use gerrow_journal::FLEET_RECORD_KEY;
-use gerrow_runtime::files::replace_file;
 use gerrow_runtime::print_warning;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::revocation_file::{StoredRevocations, write_revocations};
 use super::shared_refresh::SharedRefresh;
 use super::upgrade::remove_import_marker;
 use super::{FleetRecord, Upgrade};
 use crate::Gateway;
 use crate::operators::{OperatorEntry, TokenHash};
 
-/// One hash a line, in hexadecimal.
-const REVOCATION_FILE_NAME: &str = "revoked-tokens";
+/// Between two reads of a file that can't be read. Each may stall a failing disk.
+const MAX_READ_INTERVAL: Duration = Duration::from_secs(10);
 /// Between two exchanges with the first gateway. A starting replica waits this long for its first exchanges.
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(1);
 /// For the own leader or another gateway. It is below the time for which the command line waits for a reply.
@@ -35,6 +35,8 @@ struct Cache {
     revoked: BTreeSet<TokenHash>,
     /// `record` has every change that this gateway had confirmed before this time.
     current_time: Option<Instant>,
+    /// Whether the upgrade waits for a token file that can't be used.
+    is_import_blocked: bool,
 }
 
 pub struct RecordStore {
@@ -45,26 +47,30 @@ pub struct RecordStore {
     shared_refresh: SharedRefresh,
     /// Set after the upgrade and the first exchanges.
     start: SetOnce<()>,
-    revocation_path: PathBuf,
-    /// The number of hashes in that file.
+    data_directory: PathBuf,
+    /// How many of the cache's revocations the current file is known to have.
     stored_revocation_count: Mutex<usize>,
+    has_unread_revocations: bool,
 }
 
 impl RecordStore {
     /// `record` is from the journal in `data_directory`, which may be behind.
     pub fn new(gateway: Gateway, record: FleetRecord, data_directory: &Path, aircraft_count: u32) -> Self {
-        let revocation_path = data_directory.join(REVOCATION_FILE_NAME);
-        // The journal has the same revocations, so a lost line matters only if that is damaged too.
-        let bytes = std::fs::read(&revocation_path).unwrap_or_default();
-        let stored = BTreeSet::from_iter(String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()));
+        // The journal has the same revocations unless it is stale, so a failed read locks out no operator.
+        let StoredRevocations { hashes, current_count, error } = StoredRevocations::read_files(data_directory);
+        if let Some(error) = &error {
+            print_warning!("gateway: {error:#}; until it is readable, only the journal's revocations of tokens apply");
+        }
+        let revoked = &hashes | &record.operators.revoked;
         Self {
             gateway,
             aircraft_count,
-            cache: Mutex::new(Cache { revoked: &stored | &record.operators.revoked, record, current_time: None }),
+            cache: Mutex::new(Cache { revoked, record, current_time: None, is_import_blocked: false }),
             shared_refresh: SharedRefresh::default(),
             start: SetOnce::new(),
-            revocation_path,
-            stored_revocation_count: Mutex::new(stored.len()),
+            data_directory: data_directory.to_owned(),
+            stored_revocation_count: Mutex::new(current_count),
+            has_unread_revocations: error.is_some(),
         }
     }
 
@@ -93,12 +99,26 @@ impl RecordStore {
         self.lock_cache().revoked.extend(revoked);
     }
 
+    pub(super) fn has_record(&self) -> bool {
+        self.lock_cache().record != FleetRecord::default()
+    }
+
+    pub(super) fn set_import_blocked(&self, is_blocked: bool) {
+        self.lock_cache().is_import_blocked = is_blocked;
+    }
+
     fn lock_cache(&self) -> MutexGuard<'_, Cache> {
         self.cache.lock().expect("no holder panics")
     }
 
     /// Waits until the cache has every change that this gateway had confirmed at `time`.
     pub async fn wait_until_current(self: &Arc<Self>, time: Instant) -> Result<(), ApiError> {
+        if self.lock_cache().is_import_blocked {
+            return Err(ApiError::Unavailable(
+                "the gateway can't import the token file of the earlier release; repair or remove it, as its log says"
+                    .into(),
+            ));
+        }
         let group = self.gateway.get_group();
         let refresh = async {
             self.start.wait().await;
@@ -163,8 +183,7 @@ impl RecordStore {
             let mut stored_count = store.stored_revocation_count.lock().expect("no holder panics");
             let revoked = store.list_revocations();
             if revoked.len() > *stored_count {
-                let lines = String::from_iter(revoked.iter().map(|hash| format!("{hash}\n")));
-                replace_file(&store.revocation_path, lines.as_bytes())?;
+                write_revocations(&store.data_directory, &revoked)?;
                 *stored_count = revoked.len();
             }
             anyhow::Ok(())
@@ -173,8 +192,22 @@ impl RecordStore {
         result.map_err(|error| ApiError::Unavailable(format!("{error:#}")))
     }
 
+    /// Adds the revocations of the files that could not be read at the start.
+    async fn reread_revocations(self: Arc<Self>) {
+        let read_files = move || {
+            let stored = StoredRevocations::read_files(&self.data_directory);
+            self.add_revocations(&stored.hashes);
+            stored.error.map_or(Ok(()), Err)
+        };
+        retry_read(read_files).await;
+    }
+
     /// Performs `upgrade`, and then keeps the record and its copies equal until the process ends.
-    pub async fn synchronize_record(self: Arc<Self>, upgrade: Upgrade) {
+    pub async fn synchronize_record(self: Arc<Self>, mut upgrade: Upgrade) {
+        if self.has_unread_revocations {
+            tokio::spawn(self.clone().reread_revocations());
+        }
+        upgrade.reread_token_file(&self).await;
         // Every request reports why the journal is unavailable, so these failures are not logged.
         while upgrade.import_operators(&self).await.is_err()
             || remove_import_marker(self.gateway.get_data_directory()).is_err()
@@ -199,6 +232,18 @@ impl RecordStore {
             }
             last_write = write;
         }
+    }
+}
+
+/// Repeats the blocking call `read` until it succeeds, at growing intervals.
+pub(super) async fn retry_read<T: Send + 'static>(read: impl Fn() -> anyhow::Result<T> + Clone + Send + 'static) -> T {
+    let mut interval = SYNCHRONIZATION_INTERVAL / 20;
+    loop {
+        if let Ok(Ok(value)) = tokio::task::spawn_blocking(read.clone()).await {
+            return value;
+        }
+        sleep(interval).await;
+        interval = (2 * interval).min(MAX_READ_INTERVAL);
     }
 }
 
