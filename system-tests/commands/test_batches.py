@@ -2,8 +2,9 @@
 
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from launcher import CreateFleet, Fleet, Topology, require_setup
+from launcher import CreateFleet, Fleet, Topology, require_setup, wait_until
 from launcher.api import Json
 
 SYNC_DELAY_US = 200_000
@@ -55,3 +56,39 @@ def test_retry_of_a_batch_does_not_undo_its_fuel_cut(start_fleet: CreateFleet) -
         assert fleet.api.wait_for_final_state("cut", 15)["state"] == "executed"
     assert [result["status"] for result in submit_batch(fleet, commands)] == [200, 200]
     assert fleet.api.wait_for_final_state("restart", 15)["state"] == "refused"
+
+
+def test_undated_or_single_retry_does_not_undo_the_fuel_cut_of_its_batch(start_fleet: CreateFleet) -> None:
+    """Bug 933. The engine restarts find no slot at the first attempt."""
+    fleet = start_fleet(Topology())
+    restart = {"aircraft": 0, "action": "restart-engine", "ttl_ms": 60_000}
+    with fleet.get_process("actuator:engine").pause():
+        submit_batch(fleet, create_restarts(64))
+        fields = {"issued_at_ms": int(time.time() * 1000), "ttl_ms": 60_000}
+        commands = [restart | {"id": "dated"} | fields, restart | {"id": "undated"}, CUT | fields]
+        statuses = [result["status"] for result in submit_batch(fleet, commands)]
+        require_setup(statuses == [429, 429, 200], f"the first attempt got {statuses}")
+        assert fleet.api.wait_for_final_state("cut", 15)["state"] == "executed"
+    fleet.api.wait_for_final_state("63", 15)
+    for retry in ([commands[0]], commands, [restart | {"id": "new"}]):
+        assert {result["status"] for result in submit_batch(fleet, retry)} == {200}
+    states = [fleet.api.wait_for_final_state(command_id, 15)["state"] for command_id in ("dated", "undated", "new")]
+    assert states == ["refused", "refused", "executed"]
+
+
+def test_retry_of_a_batch_does_not_undo_a_setpoint_that_an_invalid_one_follows(start_fleet: CreateFleet) -> None:
+    """Bug 1260. The first heading finds no slot. The release has a reserved one, and shows when to free the others."""
+    fleet = start_fleet(Topology())
+    altitudes = [{"aircraft": 0, "id": str(index), "action": "set-altitude", "value": 3000} for index in range(63)]
+    fields = {"aircraft": 0, "issued_at_ms": int(time.time() * 1000), "ttl_ms": 120_000}
+    commands = [fields | {"id": f"to-{value}", "action": "set-heading", "value": value} for value in (10, 20, 361)]
+    commands.insert(1, fields | {"id": "drop", "action": "release-cargo"})
+    with ThreadPoolExecutor(1) as executor, fleet.get_process("actuator:fuel").pause():
+        submit_batch(fleet, [command | {"ttl_ms": 120_000} for command in [CUT, *altitudes]])
+        first_attempt = executor.submit(submit_batch, fleet, commands)
+        wait_until(lambda: fleet.api.send_request("GET", "/v1/commands/drop").status == 200, "the release is stored")
+    statuses = [result["status"] for result in first_attempt.result()]
+    require_setup(statuses == [429, 200, 200, 400], f"the first attempt got {statuses}")
+    assert fleet.api.wait_for_final_state("to-20", 30)["state"] == "executed"
+    assert [result["status"] for result in submit_batch(fleet, commands)] == [200, 200, 200, 400]
+    assert fleet.api.wait_for_final_state("to-10", 15)["state"] == "refused"

@@ -239,12 +239,25 @@ def check_settlement(flight: Flight, commands: list[Command], gaps: GapHistory) 
             yield flight.report_violation("P2.settled", f"{command.action} {command.id} {result}")
 
 
-def is_replaced(command: Command, commands: list[Command]) -> bool:
+def find_overtaken_ids(history: list[Exchange]) -> set[str]:
+    """Returns the IDs that got no 200 in a batch in which a superseding command of their aircraft followed."""
+    later_actions: dict[tuple[int, int, int], set[str]] = defaultdict(set)
+    overtaken_ids = set()
+    for exchange in reversed(history):
+        if exchange.method == "POST" and exchange.body:
+            actions = later_actions[exchange.aircraft, exchange.start_ns, exchange.end_ns]
+            if exchange.status != 200 and SUPERSEDING_ACTIONS.get(exchange.body["action"]) in actions:
+                overtaken_ids.add(exchange.command_id)
+            actions.add(exchange.body["action"])
+    return overtaken_ids
+
+
+def is_replaced(command: Command, commands: list[Command], overtaken_ids: set[str]) -> bool:
     """Returns whether `command` was refused for one that was issued later, and such a one did race with it."""
     refusal = next((o for o in command.observations if "issued later" in (o.reason or "")), None)
     return (
         refusal is not None
-        and command.has_issue_time
+        and (command.has_issue_time or command.id in overtaken_ids)
         and any(
             other.action in (command.action, SUPERSEDING_ACTIONS.get(command.action))
             and other is not command
@@ -282,6 +295,7 @@ def read_commands(flight: Flight, history: list[Exchange]) -> list[Command]:
             fields = (exchange.reply[field] for field in ("state", "bound_frame", "executed_frame", "reason"))
             command.observations.append(Observation(exchange.end_ns, *fields))
         commands.append(command)
+    overtaken_ids = find_overtaken_ids(history)
     for command in commands:
-        command.is_replaced = is_replaced(command, commands)
+        command.is_replaced = is_replaced(command, commands, overtaken_ids)
     return commands

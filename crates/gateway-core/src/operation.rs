@@ -53,8 +53,11 @@ pub struct SubmitRequest {
     pub operator: String,
     pub slot_policy: SlotPolicy,
     pub interface: Interface,
-    pub batch_order: BatchOrder,
+    pub batch_order: Box<BatchOrder>,
 }
+
+/// How many [`BatchOrder::overtaken_ids`] a request has at most, and the journal keeps for each aircraft and action.
+pub const MAX_OVERTAKEN_IDS: usize = 256;
 
 /// What the other commands of its batch and aircraft mean for a submission.
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
@@ -63,6 +66,8 @@ pub struct BatchOrder {
     pub predecessor_ids: Vec<CommandId>,
     /// The last later one that replaces it, and has the same issue time. If that is stored, this request is a late retry.
     pub replacement_id: Option<CommandId>,
+    /// The earlier ones that got 429 or 503, and that it replaces. After its acceptance their retries are refused.
+    pub overtaken_ids: Vec<CommandId>,
     /// The chain of a later protective one, and how long this request may still delay that by a hold.
     pub protective_waiter: Option<(Target, Duration)>,
 }

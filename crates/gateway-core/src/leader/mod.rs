@@ -11,6 +11,7 @@ mod console_order;
 mod detached;
 mod gaps;
 mod mavlink;
+mod overtaken_ids;
 mod recovery;
 mod requests;
 mod submission;

@@ -8,7 +8,7 @@
 
 use gerrow_api::{ApiError, Command, CommandRequest};
 use gerrow_mavlink::{CommandSummary, is_reserved_id};
-use gerrow_record::{CommandId, RejectionCause};
+use gerrow_record::{CommandAction, CommandId, RejectionCause};
 use gerrow_uplink::{MAX_ISSUE_LEAD_MS, Submission, SubmitError, is_replacement};
 
 use super::admission::{Attempt, HoldCause, Priority};
@@ -40,6 +40,13 @@ impl SubmitRequest {
             interface: Interface::Http,
             batch_order: Default::default(),
         })
+    }
+
+    /// Returns whether a later command of its batch, with `action` and `issued_at_ms`, replaces it. The uplink orders
+    /// setpoints of different issue times by itself, and undated ones may be unrelated.
+    pub fn is_replaced_by(&self, action: CommandAction, issued_at_ms: Option<u64>) -> bool {
+        let is_same_issue = issued_at_ms.is_some() && issued_at_ms == self.issued_at_ms;
+        action.supersedes(self.spec.action) || is_same_issue && is_replacement(action, self.spec.action)
     }
 
     /// A time in the future would extend the time to live.
@@ -144,7 +151,7 @@ impl<R: Requester> Leader<R> {
         }
 
         let tab_order = self.find_tab_order(context, request, is_new_id)?;
-        let is_replaced = self.is_replacement_stored(context, request)?;
+        let is_replaced = self.is_replacement_stored(context, request)? || self.is_overtaken(context, request)?;
         let rejection_cause = tab_order.get_rejection_cause().or(is_replaced.then_some(RejectionCause::Superseded));
         match self.accept_submission(context, index, request, is_new_id, tab_order, rejection_cause) {
             Ok(()) => Ok(Progress::Written(id.clone())),
@@ -223,6 +230,7 @@ impl<R: Requester> Leader<R> {
         if let TabOrder::Latest { key, counter } = tab_order {
             self.put_value(key, &counter);
         }
+        self.store_overtaken_ids(context, request);
         self.committer.unpolled_indexes.insert(index);
         Ok(())
     }

@@ -10,9 +10,9 @@ use gerrow_api::{
     ApiError, BatchCommand, BatchReply, BatchRequest, BatchResult, CommandRequest, ErrorBody, MAX_BATCH_BYTES,
     MAX_BATCH_COMMANDS,
 };
-use gerrow_gateway_core::operation::{BatchOrder, SubmitRequest};
+use gerrow_gateway_core::operation::{BatchOrder, MAX_OVERTAKEN_IDS, SubmitRequest};
 use gerrow_journal::inbox::Withdrawal;
-use gerrow_record::CommandSpec;
+use gerrow_record::{CommandId, CommandSpec};
 use gerrow_uplink::is_replacement;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -116,6 +116,38 @@ fn link_successors(queue: &mut VecDeque<(usize, SubmitRequest)>) {
     }
 }
 
+/// One aircraft's requests that got 429 or 503, by their index in the batch.
+#[derive(Default)]
+struct FailedRequests(BTreeMap<usize, SubmitRequest>);
+
+impl FailedRequests {
+    /// Yields the earlier ones that `request`, at `index`, replaces.
+    fn iter_overtaken(&self, index: usize, request: &SubmitRequest) -> impl Iterator<Item = (&usize, &SubmitRequest)> {
+        let (action, issued_at_ms) = (request.spec.action, request.issued_at_ms);
+        self.0.range(..index).filter(move |(_, earlier)| earlier.is_replaced_by(action, issued_at_ms))
+    }
+
+    fn list_overtaken_ids(&self, index: usize, request: &SubmitRequest) -> Vec<CommandId> {
+        self.iter_overtaken(index, request)
+            .take(MAX_OVERTAKEN_IDS)
+            .map(|(_, earlier)| earlier.spec.id.clone())
+            .collect()
+    }
+
+    fn observe_status(&mut self, index: usize, request: SubmitRequest, status: u16) {
+        match status {
+            429 | 503 => _ = self.0.insert(index, request),
+            // It has stored their IDs, now or in an earlier attempt. A fuel cut may instead be an unrelated retry.
+            200 if request.spec.action.is_repeatable() => {
+                for overtaken_index in Vec::from_iter(self.iter_overtaken(index, &request).map(|(&index, _)| index)) {
+                    self.0.remove(&overtaken_index);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
 /// Submits one aircraft's commands, each with its index in the batch. They go in windows, so that they share commits. A
 /// command that is held or fails ends its window, and the next is smaller, since each attempt counts against the rate limit.
 async fn submit_queue(
@@ -126,12 +158,14 @@ async fn submit_queue(
     timeout: Duration,
 ) -> Vec<(usize, BatchResult)> {
     let (arrival_time, gateway, mut waits, mut window_size) = (Instant::now(), &gateway, Vec::new(), 1);
+    let mut failed_requests = FailedRequests::default();
     link_successors(&mut queue);
     while !queue.is_empty() {
         let window = Vec::from_iter(queue.drain(..window_size.min(queue.len())));
-        let submissions = window.iter().enumerate().map(|(window_index, (_, request))| {
+        let submissions = window.iter().enumerate().map(|(window_index, (index, request))| {
             let mut request = request.clone();
-            let BatchOrder { predecessor_ids, protective_waiter, .. } = &mut request.batch_order;
+            request.batch_order.overtaken_ids = failed_requests.list_overtaken_ids(*index, &request);
+            let BatchOrder { predecessor_ids, protective_waiter, .. } = &mut *request.batch_order;
             predecessor_ids.extend(window[..window_index].iter().map(|(_, earlier)| earlier.spec.id.clone()));
             if let Some((_, max_hold)) = protective_waiter {
                 *max_hold = max_hold.saturating_sub(arrival_time.elapsed());
@@ -146,6 +180,11 @@ async fn submit_queue(
                 queue.push_front((index, request));
                 continue;
             }
+            failed_requests.observe_status(
+                index,
+                request,
+                submitted.as_ref().map_or_else(ApiError::get_status, |_| 200),
+            );
             waits.push(async move {
                 let result = async { Ok(gateway.follow_command(submitted?, timeout).await) }.await;
                 (index, BatchResult::from(result))
@@ -153,4 +192,47 @@ async fn submit_queue(
         }
     }
     join_all(waits).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bugs 933 and 1260.
+    #[test]
+    fn command_names_the_earlier_failed_ones_that_it_replaces() {
+        let cases: [(&str, Option<u64>, u16, &[&str]); 11] = [
+            ("set-heading", Some(7), 429, &[]),
+            ("set-heading", None, 429, &[]),
+            ("restart-engine", None, 503, &[]),
+            ("restart-engine", Some(7), 400, &[]),
+            ("set-heading", None, 200, &[]),
+            ("set-heading", Some(8), 200, &[]),
+            ("set-heading", Some(7), 503, &["0"]),
+            ("set-heading", Some(7), 200, &["0", "6"]),
+            ("set-heading", Some(7), 200, &[]),
+            ("cut-fuel-valve", Some(7), 200, &["2"]),
+            ("cut-fuel-valve", None, 200, &["2"]),
+        ];
+        let create_request = |index: usize, action: &str, issued_at_ms| {
+            let value = action.starts_with("set-").then_some(10.0).into();
+            let request = CommandRequest {
+                id: index.to_string(),
+                action: action.into(),
+                value,
+                issued_at_ms,
+                ..Default::default()
+            };
+            SubmitRequest::parse(0, &request).unwrap()
+        };
+        let mut failed_requests = FailedRequests::default();
+        // A later command of a window can fail before an earlier one is submitted again.
+        failed_requests.observe_status(11, create_request(11, "restart-engine", None), 429);
+        for (index, (action, issued_at_ms, status, expected_ids)) in cases.into_iter().enumerate() {
+            let request = create_request(index, action, issued_at_ms);
+            let ids = failed_requests.list_overtaken_ids(index, &request);
+            assert_eq!(Vec::from_iter(ids.iter().map(CommandId::as_str)), expected_ids, "{index}");
+            failed_requests.observe_status(index, request, status);
+        }
+    }
 }

@@ -177,6 +177,11 @@ impl TestFleet {
         action: CommandAction,
         predecessor_ids: &[&str],
     ) -> Call {
+        let predecessor_ids = predecessor_ids.iter().map(|id| id.parse().unwrap()).collect();
+        self.submit_in_batch(aircraft, id, action, BatchOrder { predecessor_ids, ..BatchOrder::default() })
+    }
+
+    pub fn submit_in_batch(&mut self, aircraft: u32, id: &str, action: CommandAction, batch_order: BatchOrder) -> Call {
         let value = action.is_repeatable().then_some(180.0);
         let request = CommandRequest {
             id: id.into(),
@@ -185,10 +190,7 @@ impl TestFleet {
             ..CommandRequest::default()
         };
         let request = SubmitRequest {
-            batch_order: BatchOrder {
-                predecessor_ids: predecessor_ids.iter().map(|id| id.parse().unwrap()).collect(),
-                ..Default::default()
-            },
+            batch_order: Box::new(batch_order),
             received_at_ms: self.now.get_unix_ms(),
             ..SubmitRequest::parse(aircraft, &request).unwrap()
         };

@@ -7,7 +7,7 @@ use gerrow_record::{Process, RejectionCause};
 use gerrow_uplink::JournalId;
 
 use self::fleet::{JOURNAL_ID, TestFleet};
-use crate::operation::{Operation, Reply};
+use crate::operation::{BatchOrder, MAX_OVERTAKEN_IDS, Operation, Reply};
 
 const EARLIER_JOURNAL_ID: JournalId = JournalId(6);
 
@@ -152,4 +152,31 @@ fn command_of_a_batch_is_accepted_only_after_its_predecessors() {
     let call = fleet.submit_successor(0, "cut", CUT_FUEL_VALVE, &["held"]);
     fleet.run_for_ms(100);
     assert_eq!(call.take_status(), Some(200));
+}
+
+/// Bug 933. The first retry arrives before the commit of the cuts.
+#[test]
+fn retry_of_an_engine_restart_that_a_fuel_cut_has_overtaken_is_refused() {
+    let mut fleet = TestFleet::start_flying(2);
+    for (id, indexes) in [("first-cut", 0..3), ("second-cut", 3..MAX_OVERTAKEN_IDS + 1)] {
+        let overtaken_ids = indexes.map(|index| index.to_string().parse().unwrap()).collect();
+        fleet.submit_in_batch(0, id, CUT_FUEL_VALVE, BatchOrder { overtaken_ids, ..BatchOrder::default() });
+    }
+    fleet.submit_command(0, "1", RESTART_ENGINE);
+    fleet.run_for_ms(1000);
+    let cases = [
+        (0, "2", RESTART_ENGINE, Refused),
+        (0, "3", RESTART_ENGINE, Refused),
+        (0, "4", RELEASE_CARGO, Executed),
+        (1, "5", RESTART_ENGINE, Executed),
+        (0, "new", RESTART_ENGINE, Executed),
+        // MAX_OVERTAKEN_IDS has evicted it.
+        (0, "0", RESTART_ENGINE, Executed),
+    ];
+    for (aircraft, id, action, expected_state) in cases {
+        fleet.submit_command(aircraft, id, action);
+        fleet.run_for_ms(1000);
+        assert_eq!(fleet.get_state(id), Some(expected_state), "{id}");
+    }
+    assert_eq!(["first-cut", "second-cut", "1"].map(|id| fleet.get_state(id)), [Executed, Executed, Refused].map(Some));
 }
