@@ -395,3 +395,34 @@ fn inherited_command_is_given_up_if_the_frames_have_gone_back_since_its_acceptan
         assert_eq!(successor.get_signed("drop").is_some(), expected.is_none());
     }
 }
+
+/// An expected failure: see journal/bugs/1262-fuel-cut-waits-for-inherited-backlog.md.
+#[test]
+#[should_panic = "the fuel cut waits for the inherited backlog"]
+fn fuel_cut_does_not_wait_for_inherited_commands_that_were_closed_long_ago() {
+    let mut earlier = TestGateway::with_complete_journal();
+    earlier.logs.clear();
+    let close_command = |gateway: &mut TestGateway, id: &str| {
+        let closure = create_entry(gateway.get_signed(id).unwrap(), Some(Outcome::Closed));
+        gateway.receive_message(Process::FUEL, &Message::Entry(closure));
+        gateway.poll_uplink();
+    };
+    let ids = Vec::from_iter((0..200).map(|index| format!("{index:03}")));
+    for id in &ids {
+        earlier.submit_action(id, CUT_FUEL_VALVE);
+        earlier.uplink.cancel_command(&id.parse().unwrap(), None);
+        close_command(&mut earlier, id);
+    }
+    let open = Vec::from_iter(earlier.journal.values().cloned());
+    assert!(open.iter().all(|row| !row.state.is_final()));
+    let mut gateway = TestGateway::new(complete_journal(JournalSummary { open, ..Default::default() }));
+    gateway.wait_until(|gateway| gateway.uplink.queue.is_empty()).unwrap();
+    ids[ids.len() - MAX_OPEN_COMMANDS..].iter().for_each(|id| close_command(&mut gateway, id));
+    gateway.submit_action("cut", CUT_FUEL_VALVE);
+    gateway.run_frames(50);
+    let is_signed = gateway.get_signed("cut").is_some();
+    ids.iter().for_each(|id| close_command(&mut gateway, id));
+    gateway.run_frames(2);
+    assert!(gateway.get_signed("cut").is_some(), "the closures of all commands don't release the cut");
+    assert!(is_signed, "the fuel cut waits for the inherited backlog");
+}
