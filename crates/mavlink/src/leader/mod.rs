@@ -97,6 +97,7 @@ impl Interpreter {
     /// [`Self::observe_commit`].
     pub fn invalidate_aircraft(&mut self, aircraft: u32) {
         self.aircraft.remove(&aircraft);
+        self.timestamps.invalidate_aircraft(aircraft);
     }
 
     fn update_history(&mut self, command: CommandSummary) {

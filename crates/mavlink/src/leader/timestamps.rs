@@ -56,7 +56,17 @@ impl From<&SettingFrame> for StampedFrame {
 #[derive(Clone, Default)]
 pub struct Timestamps(HashMap<String, LatestFrame>);
 
+fn format_key_prefix(aircraft: u32) -> String {
+    format!("mavlink/calls-v1/{aircraft}/")
+}
+
 impl Timestamps {
+    /// The next frame for `aircraft` reads the journal again.
+    pub fn invalidate_aircraft(&mut self, aircraft: u32) {
+        let prefix = format_key_prefix(aircraft);
+        self.0.retain(|key, _| !key.starts_with(&prefix));
+    }
+
     /// Stores the timestamp of a signed frame, or returns the one that it fails to exceed.
     pub fn admit_frame(
         &mut self,
@@ -64,7 +74,7 @@ impl Timestamps {
         frame: StampedFrame,
     ) -> Result<Option<u64>, ApiError> {
         let FrameOrder::Signed { timestamp } = frame.order else { return Ok(None) };
-        let key = format!("mavlink/calls-v1/{}/{}/{}", frame.aircraft, frame.class, frame.sender);
+        let key = format!("{}{}/{}", format_key_prefix(frame.aircraft), frame.class, frame.sender);
         let latest = match self.0.entry(key.clone()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(load_latest_frame(journal, &key, frame)?),

@@ -125,6 +125,10 @@ impl TestGateway {
         Duration::from_millis(self.now_ms)
     }
 
+    pub fn reload_aircraft(&mut self, aircraft: u32) {
+        self.interpreter.invalidate_aircraft(aircraft);
+    }
+
     pub fn change_leader(&mut self) {
         self.term += 1;
         self.journal.uncommitted_values.clear();

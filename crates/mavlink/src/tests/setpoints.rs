@@ -29,6 +29,19 @@ fn signed_setpoint_that_arrives_late_undoes_no_later_one_at_any_leader() {
     assert_eq!(setup.list_values(), [3200.0, 3300.0]);
 }
 
+/// Bug 1265.
+#[test]
+fn signature_timestamp_that_a_transfer_brings_back_counts() {
+    let mut setup = Setup::new(Some(KEY));
+    assert_eq!(setup.call_command(0, Altitude(3100.0)), [ACCEPTED]);
+    let executed_elsewhere = setup.encode_command(Altitude(3200.0), 0);
+    let json = format!(r#"{{"signature_timestamp":{}}}"#, 1u64 << 47);
+    setup.gateway.journal.values.insert("mavlink/calls-v1/0/setpoints/255/190".into(), json).unwrap();
+    setup.gateway.reload_aircraft(0);
+    assert_eq!(setup.call_datagram(0, &executed_elsewhere), []);
+    assert_eq!(setup.list_values(), [3100.0]);
+}
+
 #[test]
 fn signature_timestamps_of_earlier_releases_still_count() {
     let timestamp = 1u64 << 47;
