@@ -18,7 +18,7 @@ use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{FromRequestParts, Path, RawPathParams, Request, State};
 use axum::http::request::Parts;
-use axum::http::{Method, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::join_all;
@@ -195,6 +195,20 @@ async fn read_error(response: Response) -> ErrorBody {
     serde_json::from_slice(&bytes).unwrap_or_else(|_| ErrorBody { error: status.to_string(), id_prefix: None })
 }
 
+/// A request can reach the gateway that its aircraft has just left. That 404 is not the fleet's answer, so it becomes a 503.
+async fn convert_departure(response: Response, gateway_count: usize) -> Response {
+    if response.status() != StatusCode::NOT_FOUND {
+        return response;
+    }
+    let message = read_error(response).await.error;
+    let index = message.split_once(" has moved to gateway ").and_then(|(_, index)| index.parse::<usize>().ok());
+    match index.is_some_and(|index| index < gateway_count) {
+        true => ApiError::Unavailable(format!("{message}; retry")),
+        false => ApiError::NotFound(message),
+    }
+    .into_response()
+}
+
 /// Returns `path` without any leading `/gateways/INDEX`.
 pub fn remove_scope(path: &str) -> &str {
     path.strip_prefix("/gateways/").and_then(|rest| Some(&rest[rest.find('/')?..])).unwrap_or(path)
@@ -244,11 +258,11 @@ pub async fn forward_request(
             return Ok(forwarder.merge_telemetry(request, index).await);
         }
         let Some(aircraft) = aircraft.filter(|&aircraft| !forwarder.gateway.is_owner(aircraft)) else {
-            return Ok(next.run(request).await);
+            return Ok(convert_departure(next.run(request).await, forwarder.peers.len()).await);
         };
         let request = forwarder.buffer_request(request).await?;
         let index = forwarder.find_owners([aircraft].into_iter()).await[&aircraft].clone()?;
-        return Ok(forwarder.send_request(index, request).await);
+        return Ok(convert_departure(forwarder.send_request(index, request).await, forwarder.peers.len()).await);
     }
     let (method, path) = (request.method().clone(), request.uri().path().to_owned());
     if path == "/v1/gateway" {
@@ -284,4 +298,23 @@ async fn find_aircraft_name(parts: &mut Parts) -> Option<String> {
     }
     let parameters = RawPathParams::from_request_parts(parts, &()).await.ok()?;
     parameters.iter().find(|(key, _)| *key == "aircraft").map(|(_, value)| value.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1267.
+    #[tokio::test]
+    async fn only_a_departure_to_an_existing_gateway_becomes_503() {
+        for (message, expected_status) in [
+            ("aircraft 0 has moved to gateway 1", 503),
+            ("aircraft 0 has moved to gateway 2", 404),
+            ("aircraft 0 is retired", 404),
+        ] {
+            let response = convert_departure(ApiError::NotFound(message.into()).into_response(), 2).await;
+            assert_eq!(response.status(), expected_status);
+            assert!(read_error(response).await.error.starts_with(message));
+        }
+    }
 }
