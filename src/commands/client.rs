@@ -82,6 +82,11 @@ pub fn follow_command(
     };
     let reason = loop {
         let reason = match send_request(deadline.saturating_duration_since(Instant::now()).min(MAX_REQUEST_WAIT)) {
+            // Each gateway checks IDs only against its own journal, so a look-up can find another aircraft's command.
+            Ok(command) if latest.as_ref().is_some_and(|known: &Command| known.aircraft != command.aircraft) => {
+                std::thread::sleep(RETRY_INTERVAL);
+                format!("its ID also names a command of aircraft {}", command.aircraft)
+            }
             Ok(command) if command.state.is_final() => return Ok(Ok(command)),
             Ok(command) if command.state == CommandState::Unknown => {
                 let reason = command.reason.clone().unwrap_or_default();

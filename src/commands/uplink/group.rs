@@ -50,6 +50,8 @@ impl Member {
 
     fn observe_result(&mut self, result: Result<Command, ClientError>) {
         let error = match result {
+            // A look-up can find another gateway's command with the same ID.
+            Ok(command) if command.aircraft != self.command.aircraft => return,
             Ok(command) => return (self.knowledge, self.command) = (Knowledge::Stored, command),
             Err(_) if matches!(self.knowledge, Knowledge::Stored) => return,
             Err(error) => error,

@@ -72,7 +72,9 @@ pub async fn stream_events(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
     let header = headers.get("last-event-id").filter(|value| !value.is_empty());
-    let resumed_id = header.map(|value| String::from_utf8_lossy(value.as_bytes()).parse()).transpose()?;
+    // After the other gateways' removal, a client still has a merged ID, whose first element is the first gateway's.
+    let parse_first_id = |text: &str| text.split_once(',').map_or(text, |(first, _)| first).parse();
+    let resumed_id = header.map(|value| parse_first_id(&String::from_utf8_lossy(value.as_bytes()))).transpose()?;
     let (position, phase) = match resumed_id {
         Some(id) => (gateway.get_group().wait_until_current().await.map(|()| id)?, Phase::Resuming),
         None => (gateway.get_last_stream_id().await?, Phase::CatchingUp),
@@ -217,7 +219,11 @@ impl Subscription {
             };
             let masked = Command::clone(command).mask_state(&recovery.unconfirmed_ids);
             // A client would stop waiting at `unknown`, and the row soon changes again.
-            if recovery.pending_aircraft.is_some() && masked.state != command.state {
+            let is_masked = recovery.pending_aircraft.is_some() && masked.state != command.state;
+            // The aircraft's new gateway has the row's later states.
+            let is_obsolete =
+                !command.state.is_final() && self.gateway.check_row_owner(Command::clone(command)).is_err();
+            if is_masked || is_obsolete {
                 self.position.event_id = command.event_id;
             } else {
                 self.queue_command(&masked);
