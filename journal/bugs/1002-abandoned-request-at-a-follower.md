@@ -19,3 +19,5 @@ A withdrawn request goes to no leader that was elected later, is not repeated, a
 **Limit.** The leader notices a paused or partitioned follower only after 1 s. A request that it releases in that time is stored.
 
 **Tests.** `test_request_that_is_abandoned_at_a_follower_is_not_stored`, the two of `replication/service/tests.rs`, and `withdrawn_request_goes_to_no_later_leader`. The wait for another gateway has no test.
+
+**Why the limit stays.** The leader can't tell a paused follower from a slow one. It would have to ask the follower before it stores each held request, and the client can still leave during that round trip. `issued_at_ms` closes the case, since a later fuel cut then supersedes the restart.

@@ -12,3 +12,6 @@ With the same trigger, both replicas' times were right and every fuel cut execut
 **Cost.** If two replicas differ by over 100 ms and neither knows the third's clock, both show `clock_error`, so the command line, the console and MAVLink send no commands. The HTTP API still accepts them, and each replica uses its own clock.
 
 **Tests.** `median_outlasts_a_rolling_restart_with_one_replica_down` and `two_replicas_have_no_median_until_they_have_agreed`. Both fail when the relayed bounds are ignored.
+
+**Why that cost stays.** Two clocks that disagree don't show which is right. Trusting either brings bug 1042 back, and a wider agreement extends each `ttl_ms` by as much.
+A fix would need a third source, such as the clock offset that the journal last stored for the aircraft's frames.
