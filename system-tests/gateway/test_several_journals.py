@@ -32,7 +32,7 @@ def iter_replay(api: Api, last_event_id: str) -> Iterator[dict[str, str]]:
 
 def wait_for_departure(api: Api, aircraft: int, gateway_index: int) -> None:
     path = f"/gateways/{gateway_index}/v1/aircraft/{aircraft}"
-    wait_until(lambda: api.send_request("GET", path).status == 404, f"gateway {gateway_index} has no aircraft {aircraft}")
+    wait_until(lambda: api.send_request("GET", path).status == 404, f"{path} gives 404")
 
 
 def test_old_gateway_replays_no_state_from_before_a_transfer(start_fleet: CreateFleet) -> None:
