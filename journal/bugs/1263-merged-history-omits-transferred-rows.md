@@ -8,5 +8,3 @@
 
 **Why it is open.** [Bug 993](993-merged-history-repeats-rows.md) has the same cause. The exact fix keeps the owners of the first page in the cursor, since the old gateway keeps its rows. That changes the cursor's form, which the console checks.
 With only a digest of the owners, a mismatch must give 400 or keep every copy, also after a change that concerns other aircraft.
-
-**Test.** `test_transfer_between_two_pages_omits_no_command`, an expected failure.

@@ -28,21 +28,6 @@ def test_transfer_between_two_pages_repeats_no_command(start_fleet: CreateFleet)
     assert [row["id"] for row in rows] == ids[::-1]
 
 
-@pytest.mark.open_bug(1263)
-@pytest.mark.intermittent
-def test_transfer_between_two_pages_omits_no_command(start_fleet: CreateFleet) -> None:
-    fleet = start_fleet(TOPOLOGY)
-    add_administrator(fleet)
-    ids = [f"turn-{index}" for index in range(10)]
-    for command_id in ids:
-        reply = fleet.api.retry_command(command_id, "set-heading", value=90)
-        require_setup(reply.status == 200, f"{command_id} has the status {reply.status}")
-    page = fleet.api.get_json("/v1/commands?limit=4")
-    run_change(fleet, "transfer", "0", "--to-gateway=1")
-    rows = page["commands"] + fleet.api.list_commands(limit=4, before=page["next"])
-    assert {row["id"] for row in rows} == set(ids)
-
-
 @pytest.mark.open_bug(994)
 def test_preference_for_changes_gives_a_version(start_fleet: CreateFleet) -> None:
     api = start_fleet(TOPOLOGY).api

@@ -84,15 +84,14 @@ impl Gateway {
     }
 
     /// Returns the journal's row, which may be stale if it has no outcome. Fails with `NotFound` only if the ID is proven
-    /// to be new. After a transfer, several aircraft can have a row with the ID, and that of `aircraft` is preferred.
-    pub(crate) async fn find_row(&self, id: &CommandId, aircraft: Option<u32>) -> Result<Command, ApiError> {
+    /// to be new for `target`, where that is given.
+    pub(crate) async fn find_row(&self, id: &CommandId, target: Option<Target>) -> Result<Command, ApiError> {
         self.0.group.wait_until_current().await?;
         let key = id.clone();
-        let find_command = move |view: &JournalView| view.find_aircraft_command(&key, aircraft);
-        if let Some(command) = self.read_journal(&self.0.lookup_permits, find_command).await? {
+        if let Some(command) = self.read_journal(&self.0.lookup_permits, move |view| view.find_command(&key)).await? {
             return Ok(command);
         }
-        self.0.group.call_leader(Operation::Find { id: id.clone(), target: None }).await.map(Reply::into_command)
+        self.0.group.call_leader(Operation::Find { id: id.clone(), target }).await.map(Reply::into_command)
     }
 
     /// Returns those of `ids` that have a row in the journal. An absent ID is not proven to be new.
@@ -135,7 +134,7 @@ impl Gateway {
                 Ok(Ok(changed)) => command = Arc::unwrap_or_clone(changed),
                 Ok(Err(RecvError::Closed)) => break,
                 Ok(Err(RecvError::Lagged(_))) | Err(_) => {
-                    command = self.find_row(&command.id, Some(command.aircraft)).await.unwrap_or(command)
+                    command = self.find_row(&command.id, None).await.unwrap_or(command)
                 }
             }
         }
@@ -150,10 +149,7 @@ impl Gateway {
         match self.0.group.call_leader_for_client(operation, withdrawal).await? {
             Reply::Found(command) if !command.state.is_final() => {
                 // A repeated call finds its own write, so no error may say that nothing was stored.
-                let row = self
-                    .find_row(&command.id, Some(command.aircraft))
-                    .await
-                    .map_err(ApiError::report_unknown_result)?;
+                let row = self.find_row(&command.id, None).await.map_err(ApiError::report_unknown_result)?;
                 Ok(select_later_state(row, command))
             }
             reply => Ok(reply.into_command()),
