@@ -6,9 +6,10 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use gerrow_page_checksums::PAGE_BYTES;
-use gerrow_runtime::files::{create_inherited_directory, ignore_absence, inherit_owner};
+use gerrow_runtime::files::{create_inherited_directory, find_quarantine_path, ignore_absence, inherit_owner};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -104,6 +105,36 @@ pub fn read_intact_pages(path: &Path) -> Result<Vec<u8>> {
         file.read_exact_at(page, (index * PAGE_BYTES) as u64).or_else(ignore_loss)?;
     }
     Ok(bytes)
+}
+
+/// Returns whether the inode of `path` can't be read. Its name can then be neither renamed, replaced nor deleted.
+pub fn has_corrupt_inode(path: &Path) -> bool {
+    ignore_absence(fs::symlink_metadata(path)).is_err_and(|error| convert_error(path, error).is::<Damage>())
+}
+
+/// If `is_corrupt` holds for a file, replaces `directory` atomically with one that has hard links to the other files. Returns
+/// where the old one is kept. No other process may be writing to it.
+pub fn unlink_corrupt_files(directory: &Path, is_corrupt: impl Fn(&Path) -> bool) -> Result<Option<PathBuf>> {
+    // A rebuild that needs the listing reports its error.
+    let names = list_file_names(directory).unwrap_or_default();
+    if !names.iter().any(|name| is_corrupt(&name.get_path(directory))) {
+        return Ok(None);
+    }
+    let kept_path = find_quarantine_path(directory);
+    fs::create_dir(&kept_path)?;
+    let exchange_directories = || -> io::Result<()> {
+        // The second test keeps a file after a transient error.
+        for name in names.iter().filter(|name| !is_corrupt(&name.get_path(directory))) {
+            fs::hard_link(name.get_path(directory), name.get_path(&kept_path))?;
+        }
+        File::open(&kept_path)?.sync_all()?;
+        Ok(renameat_with(CWD, directory, CWD, &kept_path, RenameFlags::EXCHANGE)?)
+    };
+    exchange_directories()
+        .inspect_err(|_| _ = fs::remove_dir_all(&kept_path))
+        .with_context(|| format!("cannot replace {}, which has a corrupt inode; run fsck", directory.display()))?;
+    File::open(directory.join(".."))?.sync_all()?;
+    Ok(Some(kept_path))
 }
 
 impl SealedFile {
@@ -203,5 +234,21 @@ mod tests {
     fn corrupt_inode_is_damage_and_a_lack_of_descriptors_is_not() {
         let is_damage = |errno: Errno| convert_error(Path::new("file"), errno.into()).is::<Damage>();
         assert_eq!([Errno::UCLEAN, Errno::BADMSG, Errno::MFILE].map(is_damage), [true, true, false]);
+    }
+
+    #[test]
+    fn name_of_a_corrupt_inode_becomes_free_and_the_other_files_stay() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join(DIRECTORY_NAME);
+        let [corrupt, intact] = [1, 2].map(|byte| {
+            let mut writer = FileWriter::new(&directory).unwrap();
+            writer.write_bytes(&[byte]).unwrap();
+            writer.finish_file(FileKind::Segment).unwrap()
+        });
+        assert_eq!(unlink_corrupt_files(&directory, has_corrupt_inode).unwrap(), None);
+        let kept_path = unlink_corrupt_files(&directory, |path| path == corrupt.name.get_path(&directory)).unwrap();
+        assert_eq!(list_file_names(&directory).unwrap(), [intact.name]);
+        intact.open_file(&directory).unwrap().verify_digest().unwrap();
+        assert_eq!(list_file_names(&kept_path.unwrap()).unwrap().len(), 2);
     }
 }

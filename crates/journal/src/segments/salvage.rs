@@ -12,7 +12,7 @@ use gerrow_runtime::files::{find_quarantine_path, ignore_absence};
 use gerrow_runtime::print_warning;
 use rusqlite::Connection;
 
-use super::files::{FileKind, FileName, list_file_names, read_intact_pages};
+use super::files::{FileKind, FileName, has_corrupt_inode, list_file_names, read_intact_pages, unlink_corrupt_files};
 use super::index::add_merged_indexes;
 use super::pins::{Heads, Pins};
 use super::segment::{Contents, scan_blocks, write_segment};
@@ -75,6 +75,9 @@ fn repair_segments(directory: &Path, listed: Vec<SegmentInfo>) -> Result<Vec<Seg
 pub fn salvage_segments(source: &Connection, target: &Connection) -> Result<(u64, Vec<MissingMark>)> {
     let directory = find_directory(target)?;
     replace_cached_catalog(None);
+    if let Some(kept_path) = unlink_corrupt_files(&directory, has_corrupt_inode)? {
+        print_warning!("gateway: {} has a corrupt inode, and is kept as {}", directory.display(), kept_path.display());
+    }
     let segments = match list_segments(source) {
         Ok(listed) => repair_segments(&directory, listed)?,
         Err(_) => recover_segments(&directory)?,
