@@ -52,7 +52,9 @@ def test_api_and_tools_take_a_tail_number(start_fleet: CreateFleet) -> None:
     events = json.loads(run_client(fleet, "events --aircraft 9V-SKA --json", [machine]))["events"]
     assert {event["aircraft"] for event in events} == {1}
     assert "on aircraft 1" in run_client(fleet, "uplink 9v-ska set-heading 10", [machine])
-    assert "tail number N9" in run_client(fleet, "uplink N9 set-heading 10 --id typo", [machine], 2)
+    assert "tail number N9" in run_client(fleet, "uplink N9 set-heading 10", [machine], 2)
+    # Bug 1280: an earlier run may have executed before the tail number was removed, or its aircraft retired.
+    assert "tail number N9" in run_client(fleet, "uplink N9 set-heading 10 --id retry", [machine], 3)
     fleet.stop_machines()
     assert "nothing was sent" in run_client(fleet, "uplink 9V-SKA set-heading 10", [machine], 2)
     assert "unknown" in run_client(fleet, "uplink 9V-SKA release-cargo --yes --id single", [machine], 3)

@@ -91,7 +91,7 @@ impl Issue {
 
     /// This run has sent nothing, but an earlier run with the same ID may have.
     fn report_unsent(&self, error: anyhow::Error) -> Result<ExitCode> {
-        if !self.may_be_retry || matches!(error.downcast_ref(), Some(ClientError::Status { status: 404, .. })) {
+        if !self.may_be_retry {
             bail!("nothing was sent: {error}");
         }
         Stream::Output.print_line(match self.is_json {
