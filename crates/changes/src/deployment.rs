@@ -61,6 +61,13 @@ impl Settings {
                 let (file_hash, rollout) = (parse_hash(&file_hash)?, current.rollout);
                 let is_named = |release: Option<Release>| release.is_some_and(|release| release.file_hash == file_hash);
                 match () {
+                    _ if is_named(rollout.current) && rollout.is_reversed => {
+                        return Err(ApiError::Conflict(format!(
+                            "aircraft {} has returned to that release from a later one, so its predecessor is unknown; run \
+                             `gerrow deploy` with the expected file, or with --host-executables",
+                            current.aircraft
+                        )));
+                    }
                     _ if is_named(rollout.current) => rollout.previous,
                     _ if is_named(rollout.previous) => rollout.current,
                     _ => return Ok(None),

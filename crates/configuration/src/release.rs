@@ -39,6 +39,8 @@ pub struct Rollout {
     pub previous: Option<Release>,
     /// The processes that still run `previous`.
     pub outdated: ProcessSet,
+    /// Whether `previous` was deployed after `current`, and withdrawn. The predecessor of `current` is then unknown.
+    pub is_reversed: bool,
 }
 
 impl Rollout {
@@ -61,6 +63,6 @@ impl Rollout {
             outdated if outdated == processes => (self.previous, processes),
             _ => return None,
         };
-        Some(Self { current: target, previous, outdated })
+        Some(Self { current: target, previous, outdated, is_reversed: target == self.previous && !self.is_reversed })
     }
 }

@@ -78,6 +78,28 @@ fn p1_broken_release_reaches_one_channel_of_each_aircraft_and_is_reversed() {
 }
 
 #[test]
+fn rollback_installs_no_release_that_was_withdrawn_or_has_failed() {
+    let [first, second] = [1, 2].map(|number| create_release(number, 0));
+    let create_rollback =
+        |own: Release| create_change(DeploymentTarget::Predecessor { file_hash: own.file_hash.to_string() }, &[]);
+    for broken_release in [None, Some(second)] {
+        let mut world = World::new(1, 6);
+        world.hosts.broken_release = broken_release;
+        world.submit_change("first", create_deployment(first, &[])).unwrap();
+        for round in 0..2 {
+            for (id, change) in [("second", create_deployment(second, &[])), ("back", create_rollback(second))] {
+                world.finish_changes();
+                world.submit_change(&format!("{id}-{round}"), change).unwrap();
+            }
+            world.finish_changes();
+            assert_releases(&world, &[Some(first)]);
+            let error = world.submit_change("further", create_rollback(first)).unwrap_err();
+            assert!(error.to_string().contains("predecessor is unknown"), "{error}");
+        }
+    }
+}
+
+#[test]
 fn dead_host_delays_a_deployment_and_does_not_fail_it() {
     let (mut world, release) = (World::new(1, 6), create_release(1, 0));
     world.submit_change("build", create_deployment(release, &[])).unwrap();
