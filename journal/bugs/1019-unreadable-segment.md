@@ -6,6 +6,9 @@
 
 **Fix.** An unreadable segment or directory is damage: `check` exits with 1, and `replay` with 2. An I/O error on both manifests of an earlier record is an error of every tool.
 
-**Not changed.** An earlier record whose manifests are both absent or corrupt is named and skipped. A read error still costs the rest of its segment.
+**Second fix.** An earlier record whose manifests were both absent or corrupt was still named and skipped, with exit code 0. Its segments are now damage too, until the operator moves them away.
+The exception is a host that ended during its manifest's first write, which `manifest.tmp` shows.
 
-**Tests.** `unreadable_segment_of_a_killed_or_earlier_run_is_damage` and `unreadable_directory_or_manifest_of_an_earlier_record_is_not_taken_for_downtime`.
+**Not changed.** A read error still costs the rest of its segment.
+
+**Tests.** `record_with_no_intact_manifest_is_kept_and_a_new_one_starts`, `unreadable_segment_of_a_killed_or_earlier_run_is_damage` and `unreadable_directory_or_manifest_of_an_earlier_record_is_not_taken_for_downtime`.

@@ -8,4 +8,6 @@
 
 **Cost.** The record exceeds its bound meanwhile. The segment is still deleted whole if the disk is also full, because that blocks commands, or if the configured bound is lowered without sparse files.
 
+**Left on purpose.** Each remaining case is a choice between old history and free space. To wait for a successful pass would let a broken archive fill the disk, and a copy in place of a hole needs the space that is lacking.
+
 **Test.** `failed_trim_keeps_the_segment_and_is_retried`.

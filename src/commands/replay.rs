@@ -54,6 +54,8 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
              law state are unknown, and all that are not in the record."
         ),
     }
-    ensure!(!report.coverage.is_damaged(), "the record is damaged, so not every applied output was recomputed");
+    let has_unread_series = record.get_unread_series().iter().any(|own| aircraft.is_none_or(|only| only == own.0));
+    let is_damaged = report.coverage.is_damaged() || has_unread_series;
+    ensure!(!is_damaged, "the record is damaged, so not every applied output was recomputed");
     Ok(ExitCode::SUCCESS)
 }

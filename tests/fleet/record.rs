@@ -72,6 +72,14 @@ fn record_with_no_intact_manifest_is_kept_and_a_new_one_starts() {
     let output = fly_once();
     assert!(output.contains("manifest.json") && output.contains("kept in"), "{output}");
     assert!(directory.path().join("data/earlier-records/0/record/aircraft-0/00000000.segment").is_file());
+    // Bug 1019: that record may hold a violation.
+    let text = run_gerrow(directory.path(), "check data", 1);
+    assert!(
+        text.contains("that record was not read") && text.contains("has segments and no readable manifest"),
+        "{text}"
+    );
+    run_gerrow(directory.path(), "replay data", 2);
+    fs::remove_dir_all(directory.path().join("data/earlier-records/0/record/aircraft-0")).unwrap();
     assert!(run_gerrow(directory.path(), "check data", 0).contains("that record was not read"));
 }
 

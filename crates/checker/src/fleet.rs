@@ -12,12 +12,17 @@ use rayon::prelude::*;
 use crate::deployed_laws::DeployedLaws;
 use crate::html::format_html;
 use crate::impairments::SECOND_NS;
-use crate::{AircraftChecker, Coverage, ReplayExport, Report};
+use crate::{AircraftChecker, Coverage, Promise, ReplayExport, Report, Violation};
 
 pub fn check_record(record: &Record, law: &Arc<dyn Law>) -> Result<Report, RecordError> {
     let aircraft: Vec<_> = (0..record.get_aircraft_count().max(1)).collect();
     let mut report = check_aircraft_subset(record, law, &aircraft)?;
     report.apply_manifests(record.iter_manifests());
+    for &(aircraft, ref directory) in record.get_unread_series() {
+        let detail = format!("{} has segments and no readable manifest, so they were not checked", directory.display());
+        report.add_violation(Violation { promise: Promise::Record, aircraft, frame: Frame(0), detail, seed: None });
+    }
+    report.update_verdicts();
     Ok(report)
 }
 

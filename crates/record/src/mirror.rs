@@ -1,10 +1,11 @@
 //! Copies a host's segments to an archive directory before they expire (docs/reference/record.md).
 //!
 //! Each record has its own directory there, with the layout of a data directory. The writer never blocks on this: a
-//! slow archive only defers the trim of an oversized segment.
+//! slow archive only defers the trim of an oversized segment, and the first deletion after a start.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -42,6 +43,35 @@ fn copy_tail(source: &Path, target: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Compares the end of the shorter segment, since a trim changes the start. A segment that can't be read does not differ.
+fn has_other_contents(paths: [PathBuf; 2]) -> bool {
+    const COMPARED_BYTES: u64 = 64;
+    let end = get_size_bytes(&paths[0]).min(get_size_bytes(&paths[1]));
+    let read_end = |path| {
+        let mut bytes = vec![0; end.min(COMPARED_BYTES) as usize];
+        File::open(path)
+            .and_then(|file| file.read_exact_at(&mut bytes, end.saturating_sub(COMPARED_BYTES)))
+            .map(|()| bytes)
+    };
+    matches!(paths.map(read_end), [Ok(first), Ok(second)] if first != second)
+}
+
+/// Returns whether `target` has a segment that `source` has lost, and whose number it uses again.
+fn has_diverged(source: &Path, target: &Path) -> Result<bool, RecordError> {
+    for aircraft in list_recorded_aircraft(target)? {
+        let [from, to] = [source, target].map(|directory| SeriesDirectory::new(directory, aircraft));
+        let last_number = from.list_files(SeriesFile::Segment)?.pop().max(from.list_files(SeriesFile::Expired)?.pop());
+        let is_lost = |number: u64| {
+            Some(number) > last_number
+                || has_other_contents([&from, &to].map(|series| series.get_path(SeriesFile::Segment, number)))
+        };
+        if to.list_files(SeriesFile::Segment)?.into_iter().any(is_lost) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn is_incident(event: &Event) -> bool {
     match event {
         Event::SafeState { entered, .. } | Event::SafeOutput { entered, .. } => *entered,
@@ -72,6 +102,22 @@ fn has_incident(path: &Path) -> bool {
 }
 
 impl RecordMirror {
+    /// Gives a new directory to each record that is behind its copy, as on a stale disk. Returns the directories that are no
+    /// longer continued. It must succeed once after each start, before [`Self::copy_segments`].
+    pub fn detach_diverged_records(&self) -> Result<Vec<PathBuf>, RecordError> {
+        let earlier = list_earlier_records(&self.data_directory)?.into_iter().map(|(_, directory)| directory);
+        let mut detached = Vec::new();
+        for source in earlier.chain([self.data_directory.clone()]) {
+            let path = get_record_directory(&source).join(NAME_FILE);
+            let Some(target) = path.exists().then(|| self.find_target(&source)).transpose()? else { continue };
+            if has_diverged(&source, &target)? {
+                fs::remove_file(&path).map_err(RecordError::from_io(&path))?;
+                detached.push(target);
+            }
+        }
+        Ok(detached)
+    }
+
     /// Copies each segment that is complete, and with `is_final` all. Then it applies `max_bytes`. Returns how many segments
     /// have expired before they were copied.
     pub fn copy_segments(&self, is_final: bool) -> Result<u64, RecordError> {

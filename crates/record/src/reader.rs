@@ -56,14 +56,15 @@ pub struct Record {
     /// The latest manifest of the first directory, for the fields that all hosts share.
     manifest: Manifest,
     file_errors: Vec<String>,
+    unread_series: Vec<(u32, PathBuf)>,
 }
 
 impl Record {
     /// Reads the manifests of the output or data directories `directories`, and checks that they are of one flight.
     pub fn open_directories(directories: &[impl AsRef<Path>]) -> Result<Self, RecordError> {
         let first_directory = directories.first().map_or(Path::new("."), AsRef::as_ref);
-        let mut record =
-            Self { hosts: BTreeMap::new(), manifest: Manifest::read_file(first_directory)?, file_errors: Vec::new() };
+        let manifest = Manifest::read_file(first_directory)?;
+        let mut record = Self { hosts: BTreeMap::new(), manifest, file_errors: Vec::new(), unread_series: Vec::new() };
         for directory in directories.iter().map(AsRef::as_ref) {
             let latest = record.open_part(directory)?;
             if let Some(field) = record.manifest.find_different_field(&latest.manifest) {
@@ -139,6 +140,11 @@ impl Record {
     /// Returns one message for each damaged manifest, and for each earlier record that was left out.
     pub fn get_file_errors(&self) -> &[String] {
         &self.file_errors
+    }
+
+    /// Returns the aircraft and the directory of each series that has blocks, in an earlier record without a readable manifest.
+    pub fn get_unread_series(&self) -> &[(u32, PathBuf)] {
+        &self.unread_series
     }
 
     /// Returns an aircraft's events: each process's in the order of writing, and all merged by `aligned_ns`.
@@ -249,10 +255,31 @@ impl Record {
                 Err(RecordError::Io { path, cause }) if ![NotFound, InvalidData].contains(&cause.kind()) => {
                     return Err(RecordError::Io { path, cause });
                 }
-                Err(error) => self.file_errors.push(format!("{error}; that record was not read.")),
+                Err(error) => {
+                    self.file_errors.push(format!("{error}; that record was not read."));
+                    self.add_unread_series(&directory)?;
+                }
             }
         }
         Ok(parts)
+    }
+
+    fn add_unread_series(&mut self, directory: &Path) -> Result<(), RecordError> {
+        // The host ended during the first write of the manifest, so nothing is damaged.
+        let paths = get_manifest_paths(directory);
+        if paths[0].with_extension("tmp").exists() && !paths.iter().any(|path| path.exists()) {
+            return Ok(());
+        }
+        for aircraft in list_recorded_aircraft(directory)? {
+            let series = SeriesDirectory::new(directory, aircraft);
+            let is_empty = |&number: &u64| {
+                series.get_path(SeriesFile::Segment, number).metadata().is_ok_and(|file| file.len() == 0)
+            };
+            if !series.list_files(SeriesFile::Segment).is_ok_and(|numbers| numbers.iter().all(is_empty)) {
+                self.unread_series.push((aircraft, series.0));
+            }
+        }
+        Ok(())
     }
 
     fn iter_block_readers(&self, aircraft: u32) -> impl Iterator<Item = BlockReader> {

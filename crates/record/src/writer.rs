@@ -55,6 +55,8 @@ struct Segment {
 #[derive(Clone, Copy)]
 struct ExpiryConditions {
     archive_pass_count: Option<u64>,
+    /// The archive may lack every segment of the earlier sessions. A stalled one is awaited for five eighths of the bound.
+    awaits_first_pass: bool,
     /// Whether the bound is the share of `max_bytes`, and not a lower one from the free space.
     is_bound_configured: bool,
     is_disk_full: bool,
@@ -129,7 +131,7 @@ impl RecordWriter {
         self.volume = volume;
     }
 
-    /// Defers the trim of a segment until the archive has had a whole pass to copy it. The caller increments `pass_count`
+    /// Defers each trim, and the first deletion, until the archive has had a whole pass. The caller increments `pass_count`
     /// after each [`crate::RecordMirror::copy_segments`], also a failed one.
     pub fn set_archive_pass_count(&mut self, pass_count: Arc<AtomicU64>) {
         self.archive_pass_count = Some(pass_count);
@@ -212,7 +214,10 @@ impl RecordWriter {
 
     fn get_expiry_conditions(&self) -> ExpiryConditions {
         let archive_pass_count = self.archive_pass_count.as_ref().map(|count| count.load(Ordering::Acquire));
-        ExpiryConditions { archive_pass_count, is_bound_configured: true, is_disk_full: false }
+        let sum_written_bytes = || self.series.values().map(|series| series.written_bytes).sum::<u64>();
+        let awaits_first_pass = archive_pass_count == Some(0)
+            && sum_written_bytes() < self.max_bytes / SEGMENTS_PER_SERIES * MIN_KEPT_SEGMENTS;
+        ExpiryConditions { archive_pass_count, awaits_first_pass, is_bound_configured: true, is_disk_full: false }
     }
 
     /// Returns the aircraft for which entries have been appended.
@@ -302,6 +307,9 @@ impl Segment {
     /// `segment_bytes`. Returns how much `size_bytes` has fallen, or `None` if the trim has failed or waits for the archive.
     /// That lasts at most until the later segments hold five eighths of the bound.
     fn expire_bytes(&mut self, excess_bytes: u64, segment_bytes: u64, conditions: ExpiryConditions) -> Option<u64> {
+        if conditions.awaits_first_pass && conditions.is_bound_configured && !conditions.is_disk_full {
+            return None;
+        }
         if self.size_bytes > excess_bytes + segment_bytes + segment_bytes / 8 + 2 * PAGE_BYTES {
             // The pass in progress may have listed the segments while this one was current.
             let awaits_archive = |count: u64| count < *self.trim_pass_count.get_or_insert(count + 2);

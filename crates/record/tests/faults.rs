@@ -118,6 +118,21 @@ fn unreadable_directory_or_manifest_of_an_earlier_record_is_not_taken_for_downti
 }
 
 #[test]
+fn earlier_record_without_a_manifest_is_unread_unless_its_first_write_was_interrupted() {
+    let directory = tempdir().unwrap();
+    write_run(directory.path(), 0..20, UNBOUNDED_BYTES);
+    for name in ["manifest.json", "manifest.copy.json"] {
+        fs::remove_file(directory.path().join("record").join(name)).unwrap();
+    }
+    write_run(directory.path(), 100..120, UNBOUNDED_BYTES);
+    let earlier = directory.path().join("earlier-records/0/record");
+    let list_unread = || Record::open_directories(&[directory.path()]).unwrap().get_unread_series().to_vec();
+    assert_eq!(list_unread(), [(0, earlier.join("aircraft-0"))]);
+    fs::write(earlier.join("manifest.tmp"), "").unwrap();
+    assert_eq!(list_unread(), []);
+}
+
+#[test]
 fn run_in_which_every_write_failed_is_a_failed_write_after_later_runs() {
     for (earlier_run_count, is_fleet_changed) in [(0, false), (1, false), (0, true), (1, true)] {
         let directory = tempdir().unwrap();
@@ -373,6 +388,49 @@ fn segment_is_trimmed_only_after_the_archive_has_copied_it() {
     assert_eq!(read_samples(directory.path()).1, [GapCause::SizeBound]);
     let (frames, causes) = read_archived_samples(&mirror);
     assert_eq!((frames.len(), causes), (30_300, vec![]));
+    assert_eq!(mirror.detach_diverged_records().unwrap().len(), 0);
+}
+
+#[test]
+fn lower_bound_deletes_no_segment_before_the_first_pass_unless_the_archive_stalls() {
+    const MAX_BYTES: u64 = 100_000;
+    for is_stalled in [false, true] {
+        let directory = tempdir().unwrap();
+        let (mirror, pass_count) = (create_mirror(directory.path()), Arc::new(AtomicU64::new(0)));
+        [0..5000, 5000..10_000].into_iter().for_each(|frames| write_run(directory.path(), frames, UNBOUNDED_BYTES));
+        let mut run = Run::start_writer(directory.path(), create_manifest(), MAX_BYTES);
+        run.writer.set_archive_pass_count(pass_count.clone());
+        run.write_samples(10_000..10_100);
+        if is_stalled {
+            run.write_samples(10_100..13_000);
+        } else {
+            mirror.copy_segments(false).unwrap();
+            assert_eq!(read_archived_samples(&mirror).0, Vec::from_iter(0..10_000));
+            pass_count.fetch_add(1, Ordering::Release);
+            run.write_samples(10_100..10_110);
+        }
+        assert!(!get_segment_path(directory.path(), 0).exists(), "is_stalled {is_stalled}");
+    }
+}
+
+#[test]
+fn record_on_a_stale_disk_is_archived_in_a_new_directory() {
+    // At the comparison, the source has no, a shorter or a longer segment with the lost one's number.
+    for frame_count in [0, 20, 200] {
+        let directory = tempdir().unwrap();
+        let mirror = create_mirror(directory.path());
+        [0..20, 100..200].into_iter().for_each(|frames| write_run(directory.path(), frames, UNBOUNDED_BYTES));
+        mirror.copy_segments(true).unwrap();
+        assert_eq!(mirror.detach_diverged_records().unwrap().len(), 0);
+        fs::remove_file(get_segment_path(directory.path(), 1)).unwrap();
+        write_run(directory.path(), 1000..1000 + frame_count, UNBOUNDED_BYTES);
+        let [detached] = mirror.detach_diverged_records().unwrap().try_into().unwrap();
+        mirror.copy_segments(true).unwrap();
+        assert_eq!(read_samples(&detached).0, Vec::from_iter((0..20).chain(100..200)));
+        let name = fs::read_to_string(directory.path().join("record/archive-name")).unwrap();
+        let expected = Vec::from_iter((0..20).chain(1000..1000 + frame_count));
+        assert_eq!(read_samples(&mirror.archive_directory.join(name)).0, expected);
+    }
 }
 
 #[test]

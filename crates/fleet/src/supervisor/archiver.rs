@@ -23,10 +23,22 @@ impl Archiver {
     pub fn start_thread(mirror: RecordMirror, pass_count: Arc<AtomicU64>) -> io::Result<Self> {
         let (stop, stop_receiver) = channel();
         let copy_until_stop = move || {
-            let (mut is_final, mut was_failing) = (false, false);
+            let (mut is_final, mut was_failing, mut is_compared) = (false, false, false);
+            let mut run_pass = |is_final| {
+                if !is_compared {
+                    for directory in mirror.detach_diverged_records()? {
+                        log_warning(format_args!(
+                            "warning: the flight record lacks parts of {}, as on a stale disk; it is archived in a new directory",
+                            directory.display()
+                        ));
+                    }
+                    is_compared = true;
+                }
+                mirror.copy_segments(is_final)
+            };
             while !is_final {
                 is_final = stop_receiver.recv_timeout(COPY_INTERVAL) != Err(RecvTimeoutError::Timeout);
-                let result = mirror.copy_segments(is_final);
+                let result = run_pass(is_final);
                 pass_count.fetch_add(1, Ordering::Release);
                 match (std::mem::replace(&mut was_failing, result.is_err()), result) {
                     (false, Err(error)) => log_warning(format_args!(
