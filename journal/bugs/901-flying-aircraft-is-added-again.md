@@ -10,6 +10,9 @@ The coordinator asked only the hosts of the new placement, and ignored a reporte
 
 **Cost.** One exchange with each host for each batch of added aircraft, and up to 3 s if a host doesn't answer.
 
-**Left.** The plan still lists "add aircraft". A host that doesn't answer is skipped, since a dead host would otherwise block every addition. So the aircraft is still added again if none of its hosts and none of its gateway's hosts that know it answers.
+**Second fix.** The first skipped every host that didn't answer, so the aircraft was still added again while all of its hosts were cut off.
+An addition now waits while the silent active onboard hosts are more than half as many as one aircraft uses. With six hosts for each aircraft, four dead ones block it until one is drained.
 
-**Tests.** `p2_aircraft_that_flies_is_not_added_again` in `crates/changes`, and three in `system-tests/operations/test_stale_changes.py`.
+**Left.** The plan still lists "add aircraft". A drained host that doesn't answer is taken to run nothing.
+
+**Tests.** `p2_aircraft_that_flies_is_not_added_again` and `p2_addition_waits_while_the_silent_hosts_could_run_the_aircraft` in `crates/changes`, and three in `system-tests/operations/test_stale_changes.py`.

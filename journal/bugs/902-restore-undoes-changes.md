@@ -19,6 +19,6 @@ and drops the tail numbers that the file gives to other aircraft.
 **Cost.** After a restore, the operator repeats an unfinished change. With an old fleet file, added hosts are drained until `gerrow drain --undo`.
 A journal that has stored no change looks like a lost one, so a start with an edited fleet file then drains a host before any `gerrow apply` (976). That is the safe side, and was kept.
 
-**Left.** A second independent test showed that a single gateway on a stale disk, such as a snapshot, still has all three effects (974): only `gerrow restore` deletes the value. The tail numbers belong in the signed configurations. If the fleet file is as old as the backup, nothing shows the later change. A later drain is always lost.
+**Left.** A second independent test showed that a single gateway on a stale disk, such as a snapshot, had all three effects, since only `gerrow restore` deletes the value ([974](974-stale-disk-returns-tail-number.md)). If the fleet file is as old as the backup, nothing shows the later change. A later drain is always lost.
 
 **Tests.** `system-tests/operations/test_stale_changes.py`.

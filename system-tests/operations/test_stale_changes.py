@@ -128,7 +128,6 @@ def create_named_topology(*names: str) -> Topology:
     return replace(TWO_AIRCRAFT, has_external_physics=True, fleet_settings=settings)
 
 
-@pytest.mark.open_bug(974)
 def test_stale_disk_returns_no_tail_number(physics: RecordingPhysics, start_fleet: CreateFleet) -> None:
     fleet = start_fleet(create_named_topology("N1GF", "N2GF"))
     [gateway] = fleet.replicas
@@ -141,8 +140,26 @@ def test_stale_disk_returns_no_tail_number(physics: RecordingPhysics, start_flee
     gateway.restore_snapshot(snapshot)
     gateway.start()
     fleet.wait_until_healthy()
-    fleet.run_gerrow("uplink", "N1GF", "release-cargo", "--yes", "--gateway", fleet.api.url)
-    assert physics.list_actions(0) == []
+    release = ("uplink", "N1GF", "release-cargo", "--yes", "--gateway", fleet.api.url)
+    assert (fleet.run_gerrow(*release).returncode, physics.list_actions(0)) == (2, [])
+    run_change(fleet, "apply", "fleet.toml")
+    assert fleet.run_gerrow(*release).returncode == 0
+    assert [physics.list_actions(aircraft) for aircraft in (0, 1)] == [[], ["release-cargo"]]
+
+
+def test_restart_keeps_the_applied_tail_numbers(physics: RecordingPhysics, start_fleet: CreateFleet) -> None:
+    """The machine's fleet file is first the one of its earlier start, and then the applied one."""
+    fleet = start_fleet(create_named_topology("N1GF", "N2GF"))
+    [gateway], path = fleet.replicas, fleet.root / "fleet.toml"
+    first_text = path.read_text()
+    apply_topology(fleet, create_named_topology())
+    apply_topology(fleet, create_named_topology("N2GF", "N1GF"))
+    for text in (first_text, path.read_text()):
+        gateway.stop()
+        path.write_text(text)
+        gateway.start()
+        fleet.wait_until_healthy()
+        assert fleet.api.get_json("/v1/aircraft/N1GF")["number"] == 1
 
 
 def test_tail_number_does_not_return_to_its_earlier_aircraft(
@@ -185,7 +202,6 @@ def test_restore_resumes_no_cancelled_change(start_fleet: CreateFleet) -> None:
     assert (get_state(), fleet.api.get_json("/v1/fleet")["releases"]) == ("cancelled", {})
 
 
-@pytest.mark.open_bug(906)
 def test_restored_gateway_denies_no_command_of_a_retired_aircraft(start_fleet: CreateFleet) -> None:
     """DUR-9."""
     fleet = start_fleet(TWO_AIRCRAFT)

@@ -35,6 +35,9 @@ pub struct Inventory {
     /// Of all gateways, the retired ones included. The last gateway gets the added ones.
     pub aircraft_count: u32,
     pub retired_aircraft: BTreeSet<u32>,
+    /// Those of `retired_aircraft` whose retirement only a host has reported. The journal may lack their last commands.
+    #[serde(default)]
+    pub unrecovered_aircraft: BTreeSet<u32>,
     /// The gateway of each aircraft that this gateway has gained or given away.
     pub gateway_indexes: BTreeMap<u32, usize>,
     /// The number of gateways among which `gerrow apply` has divided the aircraft. `None` for that of the base layout.
@@ -43,6 +46,9 @@ pub struct Inventory {
     pub gateway_replicas: BTreeMap<usize, GatewayReplicas>,
     /// `None` until an aircraft has had one.
     pub tail_numbers: Option<TailNumbers>,
+    /// Those of the fleet file with which a single gateway has last started.
+    #[serde(default)]
+    pub file_tail_numbers: TailNumbers,
 }
 
 impl Inventory {

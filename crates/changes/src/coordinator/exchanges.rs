@@ -239,7 +239,9 @@ impl Coordinator {
             self.inventory.follow_settings(&self.settings);
         }
         self.inventory.aircraft_count = self.inventory.aircraft_count.max(newer.aircraft + 1);
-        self.inventory.retired_aircraft.extend((!is_running(&newer)).then_some(newer.aircraft));
+        if !is_running(&newer) && self.inventory.retired_aircraft.insert(newer.aircraft) {
+            self.inventory.unrecovered_aircraft.insert(newer.aircraft);
+        }
         if previous_gateway != Some(newer.gateway_index) {
             self.inventory.gateway_indexes.insert(newer.aircraft, newer.gateway_index);
         }

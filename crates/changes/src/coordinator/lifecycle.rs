@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gerrow_api::changes::HostState;
+use gerrow_api::changes::{HostRole, HostState};
 use gerrow_configuration::{AircraftReport, Configuration};
 use gerrow_record::{Process, ProcessSet};
 
@@ -292,8 +292,11 @@ impl Coordinator {
         let health = current
             .filter(|_| !matches!(task.goal, Goal::FollowGateway | Goal::FollowKeyFiles))
             .map_or(Ok(()), |current| self.check_health(check, current, task, step.changed));
-        let generation = current.map_or(0, Configuration::get_signing_generation);
+        let (is_first, generation) = (current.is_none(), current.map_or(0, Configuration::get_signing_generation));
         self.await_hosts(check, work, hosts).and(health.map_err(Some))?;
+        if is_first {
+            self.await_silent_hosts(check, work, &step.configuration)?;
+        }
         if matches!(task.goal, Goal::RotateKeys { .. } | Goal::Add) {
             self.await_authority(check, work, step.configuration.get_signing_generation() > generation)?;
         }
@@ -301,6 +304,25 @@ impl Coordinator {
             self.await_releases(check, work, task, &step.configuration)?;
         }
         Ok(())
+    }
+
+    /// P2: waits while the active onboard hosts that have not answered are more than half as many as those of `first`, since
+    /// they could be running the aircraft. Fewer dead hosts block no addition.
+    fn await_silent_hosts(&mut self, check: Check, work: &AircraftWork, first: &Configuration) -> Result<(), Wait> {
+        let used_hosts =
+            BTreeSet::from_iter(first.topology.iter_onboard().map(|process| first.get_slot(process).host_index));
+        let silent_hosts = BTreeSet::from_iter(self.inventory.hosts.iter().filter_map(|(&index, host)| {
+            let is_candidate = (host.role, host.state) == (HostRole::Onboard, HostState::Active);
+            (is_candidate && !work.reports.contains_key(&index)).then_some(index)
+        }));
+        let silent_count = silent_hosts.len();
+        if 2 * silent_count <= used_hosts.len() {
+            return Ok(());
+        }
+        let describe_wait = |cause| {
+            format!("{silent_count} hosts don't answer, and could already run it; start or drain them: {cause}")
+        };
+        self.await_hosts(check, work, silent_hosts).map_err(|wait| wait.map(describe_wait))
     }
 
     /// Every replica must have the leader's generation of the authority: one with an older one could not lead afterwards, and a

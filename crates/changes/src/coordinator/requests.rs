@@ -84,6 +84,9 @@ impl Coordinator {
             (&Change::Undrain { host_index }, Goal::Move(Move { source, cause: MoveCause::Drain, .. })) => {
                 host_index == source
             }
+            // The aircraft would end at a removed gateway.
+            (Change::Apply { fleet, .. }, Goal::Transfer { gateway_index }) => gateway_index >= fleet.gateways.len(),
+            (Change::Apply { fleet, .. }, Goal::Add) => self.settings.gateway_index >= fleet.gateways.len(),
             (Change::Deploy(deployment), Goal::Deploy(other)) => {
                 let is_named = deployment.aircraft.is_empty() || deployment.aircraft.contains(&number);
                 let is_rollback = matches!(deployment.target, DeploymentTarget::Predecessor { .. });

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::world::{World, create_apply};
-use crate::records::{Move, MoveCause};
+use crate::records::{Goal, Move, MoveCause};
 use crate::{Change, Records, Submission};
 
 fn move_first_channel(target: usize) -> Move {
@@ -222,6 +222,57 @@ fn p2_aircraft_that_flies_is_not_added_again() {
         assert!(world.coordinator.is_idle());
         assert_eq!(world.coordinator.get_configurations()[&1], flying, "gateway_index {gateway_index}");
     }
+}
+
+#[test]
+fn p2_addition_waits_while_the_silent_hosts_could_run_the_aircraft() {
+    let mut world = World::new(1, 12);
+    world.submit_change("grow", Change::AddAircraft).unwrap();
+    world.finish_changes();
+    world.submit_change("retire", Change::RetireAircraft { aircraft: 0 }).unwrap();
+    world.finish_changes();
+    let flying = std::mem::take(&mut world.journal).configurations[&1].clone();
+    let airframe_host = flying.get_slot(Process::AIRFRAME).host_index;
+    let silent_hosts = Vec::from_iter(flying.list_hosts().into_iter().filter(|&index| index != airframe_host));
+    world.hosts.installed.retain(|(host_index, aircraft), _| *aircraft == 0 || silent_hosts.contains(host_index));
+    world.hosts.down.extend(silent_hosts);
+    world.restart_coordinator(1000);
+    world.run_for(1);
+    world.submit_change("add", Change::AddAircraft).unwrap();
+    world.run_for(30);
+    assert_eq!(world.coordinator.get_configurations().get(&1), None);
+    let waits = world.coordinator.get_progress("add").unwrap().waits;
+    assert!(waits[0].contains("could already run it"), "{waits:?}");
+    world.hosts.down.pop_first();
+    world.run_for(30);
+    assert!(world.coordinator.is_idle());
+    assert_eq!(world.coordinator.get_configurations()[&1], flying);
+}
+
+#[test]
+fn addition_waits_for_no_drained_host_and_for_no_minority_of_a_placement() {
+    let mut world = World::new(1, 12);
+    world.hosts.down.extend(0..4);
+    world.submit_change("add", Change::AddAircraft).unwrap();
+    world.run_for(30);
+    assert!(!world.coordinator.is_idle());
+    world.submit_change("drain", Change::Drain { host_index: 0 }).unwrap();
+    world.run_for(30);
+    assert_eq!(world.coordinator.get_progress("add").unwrap().state, ChangeState::Completed);
+}
+
+#[test]
+fn apply_is_refused_while_a_transfer_to_a_gateway_that_it_lacks_waits() {
+    let mut world = World::new(1, 6);
+    world.hosts.down.insert(0);
+    world.submit_change("transfer", Change::Park { aircraft: 0, is_parked: true }).unwrap();
+    // The world has one gateway, so the planner would refuse this goal.
+    world.journal.queues.get_mut(&0).unwrap().tasks[0].goal = Goal::Transfer { gateway_index: 1 };
+    world.restart_coordinator(0);
+    let error = world.submit_change("remove", create_apply(1, 0..6)).unwrap_err();
+    assert!(error.to_string().contains("gerrow changes --cancel transfer"), "{error}");
+    world.coordinator.cancel_change("transfer").unwrap();
+    world.submit_change("remove", create_apply(1, 0..6)).unwrap();
 }
 
 #[test]

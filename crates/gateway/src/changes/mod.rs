@@ -141,6 +141,9 @@ impl Service {
         if !is_confirmed {
             coordinator.discard_unconfirmed_records(self.config.fleet_file.as_ref());
         }
+        if let Some(file) = self.config.fleet_file.as_ref().filter(|_| !self.gateway.get_group().is_replicated()) {
+            coordinator.compare_tail_numbers(&file.tail_numbers);
+        }
         coordinator.survey_hosts();
         self.hosts.surveyed_hosts.clear();
         self.store.refresh_roster();

@@ -24,6 +24,8 @@ pub struct Roster {
     /// Otherwise they are from this machine's fleet file.
     has_stored_tail_numbers: bool,
     pub retired_aircraft: BTreeSet<u32>,
+    /// See [`Inventory::unrecovered_aircraft`].
+    unrecovered_aircraft: BTreeSet<u32>,
     /// See [`Inventory::gateway_indexes`].
     gateway_indexes: BTreeMap<u32, usize>,
     /// The journal's value from which it was decoded.
@@ -75,14 +77,18 @@ impl Gateway {
         let has_stored_tail_numbers = inventory.tail_numbers.is_some();
         let mut tail_numbers = inventory.tail_numbers.unwrap_or_else(|| self.0.base_tail_numbers.clone());
         // The coordinator will store the same, and a request can arrive before that.
-        if let (Some(service), None) = (self.0.change_service.get(), view.find_value(CONFIRMED_CHANGES_KEY)?) {
+        if let Some(service) = self.0.change_service.get()
+            && (view.find_value(CONFIRMED_CHANGES_KEY)?.is_none()
+                || !self.0.group.is_replicated() && inventory.file_tail_numbers != service.file_tail_numbers)
+        {
             tail_numbers = tail_numbers.select_undisputed(&service.file_tail_numbers);
         }
-        let Inventory { retired_aircraft, gateway_indexes, .. } = inventory;
+        let Inventory { retired_aircraft, unrecovered_aircraft, gateway_indexes, .. } = inventory;
         Ok(Arc::new(Roster {
             tail_numbers,
             has_stored_tail_numbers,
             retired_aircraft,
+            unrecovered_aircraft,
             gateway_indexes,
             inventory_json,
             paused_aircraft: cached.paused_aircraft.clone(),
@@ -234,6 +240,10 @@ impl Gateway {
             let is_retired = roster.retired_aircraft.contains(&aircraft) && self.is_owner(aircraft);
             let is_own = self.find_assigned_gateway(&roster, aircraft) == Some(self.0.group.membership.gateway_index);
             let refusal = match self.describe_absence(aircraft)? {
+                _ if is_retired && roster.unrecovered_aircraft.contains(&aircraft) => ApiError::Unavailable(format!(
+                    "nothing was stored: aircraft {aircraft} is retired, and the journal may lack its last commands, so an \
+                     earlier attempt with this ID may have executed; see the flight record"
+                )),
                 error if is_retired => ApiError::Invalid(error.to_string()),
                 error if is_own => (!slots.contains_key(&aircraft)).then_some(error)?,
                 // The ID may be stored at the other gateway, to which a retry is forwarded.
