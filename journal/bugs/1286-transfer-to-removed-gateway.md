@@ -4,6 +4,6 @@
 
 **Cause.** The planner sees the aircraft's configurations, and not their tasks. The check for opposed changes (bug 971) had no case for `apply`.
 
-**Fix.** `apply` is refused while a transfer to a gateway that it removes is waiting, or an addition at such a gateway. The addition was found by reading, and has no test.
+**Fix.** `apply` is refused while a transfer to a gateway that it removes is waiting, or an addition at such a gateway. The independent test showed that case too, and only its script has checked the fix.
 
 **Test.** `apply_is_refused_while_a_transfer_to_a_gateway_that_it_lacks_waits`.

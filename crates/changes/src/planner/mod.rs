@@ -308,6 +308,13 @@ impl<'a> Planner<'a> {
                 "aircraft {aircraft} is retired or unknown; the fleet has {aircraft_count}, numbered from 0"
             )));
         }
+        let is_being_added = |number: &&u32| {
+            self.inventory.gateway_indexes.get(number) == Some(&self.settings.gateway_index)
+                && !self.configurations.contains_key(number)
+        };
+        if let Some(aircraft) = numbers.iter().find(is_being_added) {
+            return Err(ApiError::Conflict(format!("aircraft {aircraft} is still being added; wait for that change")));
+        }
         let named = BTreeSet::from_iter(numbers);
         Ok(self
             .list_running_aircraft()

@@ -276,6 +276,18 @@ fn apply_is_refused_while_a_transfer_to_a_gateway_that_it_lacks_waits() {
 }
 
 #[test]
+fn aircraft_whose_addition_waits_cannot_be_parked() {
+    let (mut world, park) = (World::new(1, 6), Change::Park { aircraft: 1, is_parked: true });
+    world.hosts.down.insert(0);
+    world.submit_change("add", Change::AddAircraft).unwrap();
+    let error = world.submit_change("park", park.clone()).unwrap_err();
+    assert!(error.to_string().contains("still being added"), "{error}");
+    world.hosts.down.clear();
+    world.finish_changes();
+    assert_eq!(world.submit_change("park", park).unwrap().aircraft_count, 1);
+}
+
+#[test]
 fn added_host_with_an_empty_disk_gets_its_configurations_again() {
     let mut world = World::new(8, 7);
     world.submit_change("grow", create_apply(8, 0..8)).unwrap();
