@@ -51,7 +51,7 @@ pub trait FleetView {
 #[derive(Clone, Debug)]
 pub enum Action {
     /// Commit it atomically, and then call [`Coordinator::handle_stored`]. If that fails, drop the coordinator.
-    Store(Records),
+    Store(Box<Records>),
     /// Sign `configurations`, and send them to `host` in a `HostRequest` with `known_versions` and this gateway's index.
     /// Then call [`Coordinator::handle_report`] or [`Coordinator::handle_failure`].
     Exchange { host: HostIdentity, configurations: Vec<Configuration>, known_versions: BTreeMap<u32, u64> },
@@ -157,7 +157,7 @@ impl Coordinator {
         self.advance_aircraft(now_ns, view);
         self.is_writing = self.unwritten != Records::default();
         if self.is_writing {
-            actions.push(Action::Store(std::mem::take(&mut self.unwritten)));
+            actions.push(Action::Store(std::mem::take(&mut self.unwritten).into()));
         } else {
             actions.extend(self.start_exchanges(now_ns));
         }

@@ -181,7 +181,7 @@ impl World {
         for (_, action) in Vec::from_iter(self.delayed_actions.extract_if(.., |(due_ns, _)| *due_ns <= now_ns)) {
             match action {
                 Action::Store(write) => {
-                    self.journal.merge_write(write);
+                    self.journal.merge_write(*write);
                     self.coordinator.handle_stored();
                 }
                 Action::Exchange { host, .. } if self.hosts.down.contains(&host.index) => {

@@ -203,7 +203,7 @@ impl<'a> Ground<'a> {
     ) {
         match action {
             Action::Store(write) => {
-                self.journal.merge_write(write);
+                self.journal.merge_write(*write);
                 leader.coordinator.handle_stored();
             }
             Action::Exchange { host, .. } if !self.is_reachable(host.index, now_ns) => {
