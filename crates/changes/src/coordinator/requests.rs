@@ -324,7 +324,10 @@ impl Coordinator {
             suspended_aircraft: Vec::new(),
         };
         let hosts = self.inventory.hosts.iter().map(describe_host);
-        let running = self.configurations.values().filter(|current| is_running(current));
+        let running = self
+            .configurations
+            .values()
+            .filter(|current| is_running(current) && self.is_own_aircraft(current.aircraft));
         let mut releases = BTreeMap::<_, BTreeSet<_>>::new();
         for current in running.clone() {
             for release in current.topology.iter_onboard().filter_map(|process| current.rollout.get_release(process)) {

@@ -288,6 +288,17 @@ fn aircraft_whose_addition_waits_cannot_be_parked() {
 }
 
 #[test]
+fn overview_omits_the_last_state_of_an_aircraft_that_has_left() {
+    let mut world = World::new(1, 6);
+    world.submit_change("park", Change::Park { aircraft: 0, is_parked: true }).unwrap();
+    world.finish_changes();
+    assert_eq!(world.coordinator.describe_fleet().parked_aircraft.len(), 1);
+    world.journal.inventory.as_mut().unwrap().gateway_indexes.insert(0, 1);
+    world.restart_coordinator(0);
+    assert_eq!(world.coordinator.describe_fleet().parked_aircraft.len(), 0);
+}
+
+#[test]
 fn added_host_with_an_empty_disk_gets_its_configurations_again() {
     let mut world = World::new(8, 7);
     world.submit_change("grow", create_apply(8, 0..8)).unwrap();
