@@ -88,6 +88,10 @@ impl<R: Requester> Leader<R> {
         attempt: Attempt,
     ) -> Result<Progress, ApiError> {
         let (id, target, now_ns) = (&request.spec.id, request.get_target(), context.now.monotonic_ns);
+        // While the protective command's own chain is being recovered, a longer hold does not delay it.
+        let waiter = request.batch_order.protective_waiter;
+        let waiter = waiter.filter(|&(target, _)| !self.is_recovering(context, Some(target)));
+        let attempt = waiter.map_or(attempt, |(_, max_hold)| attempt.limit_hold(max_hold));
         if let Some(stored) = context.journal.find_command(id, Some(request.aircraft))? {
             if let Err(conflict) = request.check_resubmission(&stored) {
                 let is_known = self.refusals.contains_key(&request.aircraft);
@@ -103,10 +107,6 @@ impl<R: Requester> Leader<R> {
                 return Err(SubmitRequest::describe_missing_predecessor());
             }
         }
-        // While the protective command's own chain is being recovered, a longer hold does not delay it.
-        let waiter = request.batch_order.protective_waiter;
-        let waiter = waiter.filter(|&(target, _)| !self.is_recovering(context, Some(target)));
-        let attempt = waiter.map_or(attempt, |(_, max_hold)| attempt.limit_hold(max_hold));
         if let Some(refusal) = self.refusals.get(&request.aircraft) {
             return Err(refusal.clone());
         }

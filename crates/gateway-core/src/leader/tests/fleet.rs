@@ -197,6 +197,11 @@ impl TestFleet {
         self.send_request(Operation::Submit(request))
     }
 
+    /// Stores the row of an earlier boot, which the uplink can't confirm.
+    pub fn insert_row(&mut self, aircraft: u32, record: CommandRecord) {
+        self.journal.rows.insert(record.spec.id.clone(), (aircraft, record));
+    }
+
     pub fn find_row(&self, id: &str) -> Option<&CommandRecord> {
         self.journal.rows.get(&id.parse().unwrap()).map(|(_, record)| record)
     }

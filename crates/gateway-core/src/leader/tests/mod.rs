@@ -1,5 +1,7 @@
 mod fleet;
 
+use std::time::Duration;
+
 use gerrow_api::ApiError;
 use gerrow_record::CommandState::{Executed, Refused};
 use gerrow_record::reference::{CUT_FUEL_VALVE, RELEASE_CARGO, RESTART_ENGINE, SET_HEADING};
@@ -7,7 +9,7 @@ use gerrow_record::{Process, RejectionCause};
 use gerrow_uplink::JournalId;
 
 use self::fleet::{JOURNAL_ID, TestFleet};
-use crate::operation::{BatchOrder, MAX_OVERTAKEN_IDS, Operation, Reply};
+use crate::operation::{BatchOrder, MAX_OVERTAKEN_IDS, Operation, Reply, Target};
 
 const EARLIER_JOURNAL_ID: JournalId = JournalId(6);
 
@@ -179,4 +181,21 @@ fn retry_of_an_engine_restart_that_a_fuel_cut_has_overtaken_is_refused() {
         assert_eq!(fleet.get_state(id), Some(expected_state), "{id}");
     }
     assert_eq!(["first-cut", "second-cut", "1"].map(|id| fleet.get_state(id)), [Executed, Executed, Refused].map(Some));
+}
+
+/// Bug 1270.
+#[test]
+fn unconfirmed_row_ahead_of_a_fuel_cut_is_held_no_longer_than_a_new_command() {
+    let mut earlier = TestFleet::start_flying(1);
+    earlier.unreachable_process = Some((0, Process::CARGO));
+    earlier.submit_command(0, "drop", RELEASE_CARGO);
+    earlier.run_for_ms(3);
+    let mut fleet = TestFleet::start_flying(1);
+    fleet.insert_row(0, earlier.find_row("drop").unwrap().clone());
+    let protective_waiter = Some((Target { aircraft: 0, actuator: Process::FUEL }, Duration::from_millis(500)));
+    let calls = [protective_waiter, None].map(|protective_waiter| {
+        fleet.submit_in_batch(0, "drop", RELEASE_CARGO, BatchOrder { protective_waiter, ..BatchOrder::default() })
+    });
+    fleet.run_for_ms(700);
+    assert_eq!(calls.map(|call| call.take_status()), [Some(200), None]);
 }
