@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gerrow_record::AircraftName;
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -12,8 +13,6 @@ use tokio::time::timeout;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 4096;
-/// The requests that change something, and those that the command line or a browser sends first.
-const COMMAND_PREFIXES: [&str; 5] = ["POST ", "DELETE ", "OPTIONS ", "GET /v1/gateway ", "GET /v1/dictionary "];
 const ERROR_JSON: &str = r#"{"error":"the gateway has too many connections"}"#;
 
 /// Replies when it is dropped with its stream, so also if a later refusal ends its wait for the request.
@@ -40,15 +39,29 @@ impl Drop for PendingReply<'_> {
     }
 }
 
-/// Returns the connection of a request in [`COMMAND_PREFIXES`], with one of `reserved_permits`, and refuses any other.
+/// Returns whether `request` changes something, or is one that the command line or a browser sends before that.
+fn is_command_request(request: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(request);
+    match text.splitn(3, ' ').collect::<Vec<_>>()[..] {
+        ["POST" | "DELETE" | "OPTIONS", _, ..] => true,
+        ["GET", path, _] => {
+            let path = super::forwarding::remove_scope(path);
+            let name = path.strip_prefix("/v1/aircraft/").and_then(|name| name.parse().ok());
+            matches!(path, "/v1/gateway" | "/v1/dictionary" | "/v1/roster")
+                || matches!(name, Some(AircraftName::TailNumber(_)))
+        }
+        _ => false,
+    }
+}
+
+/// Returns the connection of a command's request, with one of `reserved_permits`, and refuses any other.
 pub async fn refuse_unless_command(
     mut stream: TcpStream,
     reserved_permits: Arc<Semaphore>,
 ) -> Option<(TcpStream, OwnedSemaphorePermit)> {
     let mut reply = PendingReply { stream: Some(&stream), request: vec![0; MAX_REQUEST_BYTES] };
     let _ = timeout(REQUEST_TIMEOUT, stream.peek(&mut reply.request)).await;
-    let is_command = COMMAND_PREFIXES.iter().any(|prefix| reply.request.starts_with(prefix.as_bytes()));
-    let permit = is_command.then(|| reserved_permits.try_acquire_owned().ok()).flatten();
+    let permit = is_command_request(&reply.request).then(|| reserved_permits.try_acquire_owned().ok()).flatten();
     reply.stream.take_if(|_| permit.is_some());
     drop(reply);
     if let Some(permit) = permit {
@@ -66,6 +79,20 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    /// Bug 1272.
+    #[test]
+    fn reserve_serves_every_request_of_an_uplink_and_no_stream_or_list() {
+        let paths = ["/v1/gateway", "/v1/dictionary", "/v1/roster", "/v1/aircraft/N412GF"];
+        let other_paths = ["/v1/events", "/v1/aircraft", "/v1/commands", "/v1/aircraft/N412GF/telemetry", "/metrics"];
+        for (scope, path) in ["", "/gateways/1"].into_iter().flat_map(|scope| paths.map(|path| (scope, path))) {
+            assert!(is_command_request(format!("GET {scope}{path} HTTP/1.1\r\n").as_bytes()), "{scope}{path}");
+        }
+        for path in other_paths.into_iter().chain(["/v1/aircraft/0", "/gateways/1/v1/events"]) {
+            assert!(!is_command_request(format!("GET {path} HTTP/1.1\r\n").as_bytes()), "{path}");
+        }
+        assert!(is_command_request(b"POST /v1/comm") && !is_command_request(b"GET /v1/aircraft/N412GF"));
+    }
 
     #[tokio::test]
     async fn event_source_gets_a_stream_that_ends_and_any_other_client_503() {
