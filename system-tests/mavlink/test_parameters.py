@@ -1,5 +1,8 @@
 """Signed changes of parameters at several replicas, on the aircraft of tests/support/courier.rs."""
 
+import contextlib
+import http.client
+import json
 import os
 import time
 from pathlib import Path
@@ -7,7 +10,7 @@ from pathlib import Path
 import pytest
 from pymavlink.dialects.v20 import common as mavlink
 
-from launcher import CreateFleet, Topology, wait_until
+from launcher import HTTP_PORT, CreateFleet, Topology, require_setup, wait_until
 
 from .client import Client
 
@@ -51,3 +54,21 @@ def test_deferred_change_is_not_superseded_by_that_of_another_parameter(start_fl
             "each change has an outcome",
         )
         assert count_commands("refused") == 0
+
+
+def test_deposed_leader_shows_no_earlier_route(start_fleet: CreateFleet) -> None:
+    """Bug 1271. The request waits in the socket of the paused leader. MAVLink's reads use the same query."""
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=3, replica_count=3))
+    for latitude in range(1, 5):
+        leader, [follower, _] = fleet.get_replica_roles()
+        command_id, route = f"route-{latitude}", [{"latitude": latitude, "longitude": 8, "altitude": 500}]
+        with contextlib.closing(http.client.HTTPConnection(leader.address, HTTP_PORT, timeout=30)) as connection:
+            with leader.pause():
+                follower.api.retry_command(command_id, "set-route", value=route, ttl_ms=60_000)
+                row = follower.api.wait_for_final_state(command_id, 60)
+                require_setup(row["state"] == "executed", f"expected an execution, got {row}")
+                connection.request("GET", "/v1/aircraft/0/tables/route")
+            response = connection.getresponse()
+            body = json.load(response)
+        assert response.status == 503 or [row["latitude"] for row in body["rows"]] == [latitude]
+        fleet.wait_until_healthy()

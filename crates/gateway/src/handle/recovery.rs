@@ -24,13 +24,18 @@ impl Gateway {
         Ok(journal_id)
     }
 
-    /// Returns the leader's answer for `aircraft`, or for all. It holds for the reads that start afterwards.
-    pub(crate) async fn get_recovery(&self, aircraft: Option<u32>) -> Result<RecoveryStatus, ApiError> {
+    /// Performs an `operation` that only reads the leader's memory, so that no commit confirms its reply.
+    pub(crate) async fn query_leader(&self, operation: Operation) -> Result<Reply, ApiError> {
         // A leader that resumes after a pause must first learn of a later epoch.
         if self.0.group.is_leader() && !self.0.group.has_lease() {
             self.0.group.wait_until_current().await?;
         }
-        match self.0.group.call_leader(Operation::GetRecovery { aircraft }).await? {
+        self.0.group.call_leader(operation).await
+    }
+
+    /// Returns the leader's answer for `aircraft`, or for all. It holds for the reads that start afterwards.
+    pub(crate) async fn get_recovery(&self, aircraft: Option<u32>) -> Result<RecoveryStatus, ApiError> {
+        match self.query_leader(Operation::GetRecovery { aircraft }).await? {
             Reply::Recovery(recovery) => Ok(recovery),
             _ => unreachable!("GetRecovery is answered with Reply::Recovery"),
         }

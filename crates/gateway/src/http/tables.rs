@@ -30,9 +30,7 @@ pub async fn get_table(
     let found = tables.find(|(_, action)| action.setting.as_ref().is_some_and(|setting| setting.name == name));
     let (index, action) =
         found.ok_or_else(|| ApiError::NotFound(format!("no table is named {name:?}; see /v1/dictionary")))?;
-    let operation::Reply::Settings(settings) =
-        gateway.get_group().call_leader(Operation::GetSettings { aircraft }).await?
-    else {
+    let operation::Reply::Settings(settings) = gateway.query_leader(Operation::GetSettings { aircraft }).await? else {
         unreachable!("a request for the settings is answered with them")
     };
     let Some(digest) =

@@ -73,7 +73,7 @@ impl PortTask {
             Some(frame) => self.change_setting(frame).await,
             None => None,
         };
-        let reply = self.gateway.get_group().call_leader(Operation::GetSettings { aircraft: self.aircraft }).await;
+        let reply = self.gateway.query_leader(Operation::GetSettings { aircraft: self.aircraft }).await;
         JobResult { outcome, settings: if let Ok(Reply::Settings(settings)) = reply { Some(settings) } else { None } }
     }
 
