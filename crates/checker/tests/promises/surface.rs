@@ -404,3 +404,13 @@ fn p3_setpoint_that_a_killed_surface_remembers_executed_with_the_first_majority(
         flight.assert_violation(P2, "executed, and was reported refused");
     }
 }
+
+/// Bug 1273.
+#[test]
+fn p4_stalled_surface_may_catch_up_on_outputs_whose_second_device_is_unrecorded() {
+    let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+    flight.remove_events(&[Process::DEVICES[2]], 1200..1400);
+    flight.add_gap(&[Process::LANES[1], Process::DEVICES[1]], 1150..1450);
+    stall_surface(&mut flight, 1200..1400);
+    assert_eq!(flight.assert_clean().frames.missed, 0);
+}
