@@ -199,6 +199,12 @@ impl Coordinator {
         for (&host_index, identity) in &configuration.hosts {
             let has_only_airframe = select_processes(configuration, host_index) == Process::AIRFRAME.into();
             let role = if has_only_airframe { HostRole::Airframe } else { HostRole::Onboard };
+            // A name gets a higher index only after its earlier host has been removed.
+            if !self.inventory.hosts.contains_key(&host_index) {
+                let earlier = self.inventory.hosts.range_mut(..host_index).map(|(_, host)| host);
+                let renewed = earlier.filter(|host| host.identity.name.eq_ignore_ascii_case(&identity.name));
+                renewed.for_each(|host| host.state = HostState::Removed);
+            }
             let host = self.inventory.hosts.entry(host_index).or_insert_with(|| Host::new(identity.clone(), role));
             self.settings.renew_identity(&mut host.identity);
         }

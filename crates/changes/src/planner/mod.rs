@@ -151,6 +151,10 @@ impl<'a> Planner<'a> {
             self.inventory.hosts.values().filter(|host| !listed.contains(&host.identity.name.to_ascii_lowercase()));
         let removed_indexes = Vec::from_iter(unlisted.map(|host| host.identity.index));
         removed_indexes.iter().try_for_each(|&index| self.set_host_state(index, HostState::Removed))?;
+        // A restored journal may lack aircraft that the last gateway has added and retired. That one checks the numbers.
+        if self.settings.gateway_index + 1 < fleet.gateways.len() {
+            self.add_aircraft(fleet.aircraft_count)?;
+        }
         retired.into_iter().try_for_each(|aircraft| self.retire_aircraft(aircraft))?;
         for host_index in removed_indexes {
             if let Some(pinned) = self.evacuate_host(host_index)?.first() {

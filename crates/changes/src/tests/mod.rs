@@ -9,9 +9,9 @@ use gerrow_record::Process;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use self::world::{World, create_apply};
+use self::world::{GATEWAY_HOST, World, create_apply};
 use crate::records::{Goal, Move, MoveCause};
-use crate::{Change, Records, Submission};
+use crate::{Change, Coordinator, Records, Settings, Submission};
 
 fn move_first_channel(target: usize) -> Move {
     Move { processes: Process::CHANNELS[0].into(), source: 0, target, cause: MoveCause::Automatic }
@@ -296,6 +296,37 @@ fn overview_omits_the_last_state_of_an_aircraft_that_has_left() {
     world.journal.inventory.as_mut().unwrap().gateway_indexes.insert(0, 1);
     world.restart_coordinator(0);
     assert_eq!(world.coordinator.describe_fleet().parked_aircraft.len(), 0);
+}
+
+#[test]
+fn host_that_was_renewed_since_the_backup_replaces_its_earlier_entry() {
+    let mut world = World::new(4, 6);
+    let Change::Apply { fleet, mut added_hosts, healthy_replicas } = create_apply(4, 0..6) else { unreachable!() };
+    added_hosts[0].index = 6;
+    for (id, change) in
+        [("remove", create_apply(4, 1..6)), ("renew", Change::Apply { fleet, added_hosts, healthy_replicas })]
+    {
+        world.submit_change(id, change).unwrap();
+        world.finish_changes();
+    }
+    world.journal = Records::default();
+    world.restart_coordinator(1000);
+    world.finish_changes();
+    assert_eq!(world.coordinator.get_inventory().find_host("fc0").unwrap().identity.index, 6);
+}
+
+#[test]
+fn restored_gateway_accepts_the_retirement_of_an_aircraft_that_a_later_gateway_has_added() {
+    let world = World::new(1, 6);
+    let settings =
+        Settings { gateway_hosts: vec![vec![GATEWAY_HOST]; 2], max_aircraft_count: 9, ..Settings::default() };
+    let base = world.coordinator.get_configurations().values().cloned().collect();
+    let coordinator =
+        Coordinator::new(settings, world.coordinator.get_inventory().clone(), base, Records::default(), 0);
+    let mut change = create_apply(2, 0..6);
+    let Change::Apply { fleet, .. } = &mut change else { unreachable!() };
+    (fleet.gateways, fleet.retired_aircraft) = (vec![fleet.gateways[0].clone(); 2], vec![1]);
+    assert_eq!(coordinator.plan_change(&change).unwrap().steps.len(), 0);
 }
 
 #[test]
