@@ -116,7 +116,9 @@ def test_mavsdk_reads_and_sets_parameters(fleet, system):
         parameters.set_param_float("MASS", 901)
     assert parameters.get_param_float("MASS") == 612.5
     expected = {"mass": 612.5, "lost_link_timeout": 45, "elevation": 100}
-    assert fleet.send_request("aircraft/0")["setpoints"]["parameters"] == expected
+    # The status follows the lane's heartbeats, and the last one may be from between the two changes.
+    wait_until(lambda: fleet.send_request("aircraft/0")["setpoints"]["parameters"] == expected, str(expected))
+    assert fleet.send_request("commands")["commands"][0]["value"] == expected
 
 
 def test_concurrent_changes_of_parameters_all_take_effect(fleet):
