@@ -22,13 +22,21 @@ def start_added_host(fleet: Fleet, machine: Machine, *options: str) -> None:
     machine.start()
 
 
+def count_movable_processes(fleet: Fleet) -> int:
+    names = (name for machine in fleet.onboard for _, name in machine.list_processes())
+    return sum(not name.startswith(("airframe", "relay:")) for name in names)
+
+
 def test_added_hosts_get_processes_and_keep_them_after_every_host_restarts(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(TOPOLOGY)
+    process_count = count_movable_processes(fleet)
     write_fleet_file(fleet, replace(TOPOLOGY, onboard_count=8))
     with send_steady_commands(fleet, [0, 1, 2]):
         for machine in fleet.onboard[6:]:
             start_added_host(fleet, machine)
         apply_fleet_file(fleet, fleet.replicas)
+    # A change is complete before its old processes have exited.
+    wait_until(lambda: count_movable_processes(fleet) == process_count, "no process runs on two hosts", 5)
     expected = [
         set(machine.list_processes()) - {(number, "airframe") for number in range(3)} for machine in fleet.onboard
     ]

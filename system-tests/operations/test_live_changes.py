@@ -144,7 +144,8 @@ def test_drain_avoids_a_port_that_another_program_has(start_fleet: CreateFleet) 
         for machine, port in itertools.product(fleet.onboard, range(6040, 6059)):
             stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((machine.address, port))
         run_change(fleet, "drain", fleet.onboard[1].address)
-    assert fleet.get_machine("channel:1") is not fleet.onboard[1]
+    # A drain is complete before its old processes have exited.
+    wait_until(lambda: fleet.get_machine("channel:1") is not fleet.onboard[1], "channel:1 has left the drained host", 5)
     fleet.wait_until_healthy()
 
 
