@@ -1,5 +1,6 @@
 """Corrupts the history and the export of a real flight, to show that each clause can fail."""
 
+import itertools
 import json
 import os
 import pickle
@@ -63,7 +64,19 @@ class Evidence:
         return [event for event in self.events if event["event"] == name and fields.items() <= event.items()]
 
     def get_applied(self):
-        return Flight(0, self.events, []).outputs[200]
+        """Returns an output that directly follows another. A stall of the cores can have cost any frame."""
+        pairs = itertools.pairwise(Flight(0, self.events, []).outputs[199:])
+        return next(output for previous, output in pairs if output["frame"] == previous["frame"] + 1)
+
+    def list_setpoint_votes(self):
+        """Omits the missed frames, whose votes `check_lockstep` does not compare."""
+        frames = set(Flight(0, self.events, []).output_frames)
+        return [vote for vote in self.list_events("vote") if vote["inputs"]["command"] and vote["frame"] in frames]
+
+    def clear_resets(self, first_frame, last_frame):
+        """A stall of the cores can have caused a real safe state, whose reset would excuse the corruption."""
+        for vote in self.list_events("vote"):
+            vote["inputs"]["reset"] &= not first_frame <= vote["frame"] <= last_frame
 
     def list_lane_events(self):
         return self.list_events("applied", frame=self.get_applied()["frame"])
@@ -159,7 +172,9 @@ def forget_setpoints(evidence):
 
 
 def restart_without_reset(evidence):
-    restart_surface(evidence, evidence.list_events("surface_moved")[-2])
+    move, last_move = evidence.list_events("surface_moved")[-2:]
+    restart_surface(evidence, move)
+    evidence.clear_resets(move["frame"] + 1, last_move["frame"])
 
 
 def invent_move(evidence):
@@ -281,8 +296,11 @@ def sample_early(evidence):
 
 
 def miss_frames(evidence):
-    for applied in evidence.list_events("applied")[150:350]:
+    events = evidence.list_events("applied")[150:350]
+    for applied in events:
         applied["event"] = "missed"
+    next_frame = next(frame for frame in Flight(0, evidence.events, []).output_frames if frame > events[-1]["frame"])
+    evidence.clear_resets(events[0]["frame"], next_frame)
 
 
 def enter_safe_state_early(evidence):
@@ -401,7 +419,10 @@ def invent_controls(evidence):
 
 
 def hold_safe_output(evidence):
-    start_ns = evidence.physics.requests[100].time_ns
+    """Begins with the longest run of consecutive outputs, since a missed frame excuses the safe output."""
+    outputs = enumerate(Flight(0, evidence.events, []).outputs)
+    groups = itertools.groupby(outputs, lambda pair: pair[1]["frame"] - pair[0])
+    start_ns = max(([output["time_ns"] for _, output in group] for _, group in groups), key=len)[0]
     evidence.change_requests(start_ns, start_ns + 2 * SECOND_NS, controls=SAFE_OUTPUT)
 
 
@@ -551,7 +572,7 @@ def test_p2_receipt_may_be_lost_only_before_the_gateway_can_have_it(pickled_evid
 )
 def test_p1_each_further_digest_needs_an_unexpired_version(pickled_evidence, expiry_offset, digests, is_violation):
     evidence = pickle.loads(pickled_evidence)
-    votes = [vote for vote in evidence.list_events("vote") if vote["inputs"]["command"] and not vote["inputs"]["reset"]]
+    votes = [vote for vote in evidence.list_setpoint_votes() if not vote["inputs"]["reset"]]
     vote = next(vote for vote in votes if len(evidence.list_events("signed", id=vote["inputs"]["command"]["id"])) == 1)
     (signature,) = evidence.list_events("signed", id=vote["inputs"]["command"]["id"])
     evidence.insert_event(signature, sequence=0, expiry=vote["frame"] + expiry_offset)
@@ -753,7 +774,7 @@ def test_p4_effect_in_a_cold_start_is_judged_by_the_frame_time_of_its_binding(
 
 def test_p1_divergent_digest_is_reported_beside_a_version_that_no_channel_received(pickled_evidence):
     evidence = pickle.loads(pickled_evidence)
-    vote = next(vote for vote in evidence.list_events("vote") if vote["inputs"]["command"])
+    vote = evidence.list_setpoint_votes()[0]
     evidence.insert_event(evidence.list_events("signed", id=vote["inputs"]["command"]["id"])[0], sequence=0)
     evidence.insert_event(vote, digest="a")
     assert list(check_lockstep(Flight(0, evidence.events, [])))
