@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::physics::{PhysicsState, start_physics};
-use crate::service::{Service, read_process_fields, run_gerrow, send_signal};
+use crate::service::{Service, run_gerrow, send_signal, wait_for_exit};
 use crate::wait::wait_until;
 
 struct Flight {
@@ -164,10 +164,7 @@ fn p2_restarted_service_keeps_the_effects_and_the_session() {
         let (before, children) = (flight.wait_for_request(|_| true), flight.service.list_children());
         send_signal(flight.service.supervisor.id(), signal);
         flight.service.supervisor.wait().unwrap();
-        // A zombie's other threads may still hold its sockets.
-        let has_exited =
-            |&pid: &u32| read_process_fields(pid).is_none_or(|fields| fields[0] == "Z" && fields[17] == "1");
-        wait_until("the children's exit", || children.iter().all(has_exited).then_some(()));
+        children.into_iter().for_each(wait_for_exit);
         flight.service = start_service(&flight.directory, &flight.arguments);
         let after = flight.wait_for_request(|_| true);
         assert!(after["step"].as_u64() > before["step"].as_u64());

@@ -10,6 +10,8 @@ mod moves;
 mod physics;
 mod record;
 mod service;
+#[path = "../support/stall_probe.rs"]
+mod stall_probe;
 mod tool_failures;
 #[path = "../support/wait.rs"]
 mod wait;

@@ -41,8 +41,11 @@ pub fn read_process_fields(pid: u32) -> Option<Vec<String>> {
     Some(text.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
 }
 
+/// A zombie's other threads may still hold its sockets and locks, so this waits for them too.
 pub fn wait_for_exit(pid: u32) {
-    wait_until("a process to exit", || read_process_fields(pid).is_none_or(|fields| fields[0] == "Z").then_some(()));
+    const THREAD_COUNT_FIELD_INDEX: usize = 17;
+    let has_exited = |fields: Vec<String>| fields[0] == "Z" && fields[THREAD_COUNT_FIELD_INDEX] == "1";
+    wait_until("a process to exit", || read_process_fields(pid).is_none_or(has_exited).then_some(()));
 }
 
 /// Dropping it kills the supervisor, and with it the fleet.

@@ -10,7 +10,7 @@ use gerrow_uplink::AircraftMode;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::fleet::{Fleet, GERROW, TIMEOUT, create_request, format_output, get_http_status};
+use crate::fleet::{Fleet, GERROW, TIMEOUT, create_request, find_closed_address, format_output, get_http_status};
 use crate::wait::wait_until;
 
 fn create_unwritable_outputs() -> [Stdio; 2] {
@@ -70,7 +70,7 @@ fn time_to_live_starts_at_the_issue_time() {
 fn command_line_fails_over_from_replicas_that_are_down_or_paused() {
     let fleet = Fleet::start_processes(1);
     let paused = TcpListener::bind("127.0.0.1:0").unwrap();
-    let down = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let down = find_closed_address();
     let urls = format!("{},{down}, {}", paused.local_addr().unwrap(), fleet.address);
     let output = fleet.run_client(&["uplink", "0", "release-cargo", "--yes", "--json", "--gateway", &urls]);
     assert_eq!(serde_json::from_slice::<Command>(&output.stdout).unwrap().state, CommandState::Executed);

@@ -6,7 +6,7 @@ use gerrow_api::{self as api, Command, HistoryPage};
 use gerrow_record::{CommandSpec, CommandState, Process, reference};
 use serde_json::json;
 
-use crate::fleet::{Fleet, GERROW, Pause, format_output};
+use crate::fleet::{Fleet, GERROW, find_closed_address, format_output};
 
 #[test]
 fn non_repeatable_action_needs_a_confirmation_that_names_the_aircraft() {
@@ -35,7 +35,7 @@ fn non_repeatable_action_needs_a_confirmation_that_names_the_aircraft() {
 #[test]
 fn timeout_is_unknown_and_a_retry_with_the_printed_id_executes_once() {
     let fleet = Fleet::start_processes(1);
-    let pause = Pause::new(vec![fleet.get_gateway_pid()]);
+    let pause = fleet.pause_gateway();
     let arguments = ["uplink", "0", "release-cargo", "--yes", "--json", "--timeout-ms", "100"];
     let output = fleet.run_client(&arguments);
     drop(pause);
@@ -139,7 +139,7 @@ fn retry_with_an_id_is_unknown_unless_the_gateway_judges_the_command() {
         fleet.run_client(&[&["uplink", "0", "release-cargo", "--yes"], options].concat()).status.code()
     };
     assert_eq!(run_release(&["--id", "drop"]), Some(0));
-    let down = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let down = find_closed_address();
     assert_eq!(run_release(&["--gateway", &down, "--timeout-ms", "300", "--id", "drop"]), Some(3));
     assert_eq!(run_release(&["--gateway", &down]), Some(2));
     assert_eq!(run_release(&["--id", "drop", "--ttl-ms", "9000"]), Some(2));
@@ -170,7 +170,7 @@ fn uplink_to_several_aircraft_has_an_outcome_for_each_and_its_retry_executes_not
     assert_eq!(run_release("0,2", &["--yes", "--id", "drop"]).0, 2);
     // An aircraft that is absent now, as after its retirement, says nothing about the earlier run.
     assert_eq!(run_release("0,3", &["--yes", "--id", id]).0, 3);
-    let down = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let down = find_closed_address();
     assert_eq!(
         [&["--id", id][..], &[]].map(|id| run_release("0,2", &[&["--yes", "--gateway", &down], id].concat()).0),
         [3, 2]

@@ -9,7 +9,7 @@ use gerrow_api::{AlertLevel, Command, CommandRequest, EventPage, GatewayInfo};
 use gerrow_record::{CommandState, Process, Topology};
 use rustix::process::{Signal, kill_process};
 
-use crate::fleet::{Fleet, Pause, TIMEOUT, create_request, format_output, get_http_status};
+use crate::fleet::{Fleet, Pause, TIMEOUT, create_request, format_output, get_http_status, stop_threads};
 use crate::wait::wait_until;
 
 pub fn copy_directory(source: &Path, destination: &Path) {
@@ -115,7 +115,7 @@ fn gateway_that_loses_its_disk_together_with_the_devices_recovers_every_outcome(
             (fleet.directory.path(), fleet.directory.path().join("data/aircraft-0/airframe"));
         let restart_machine = |change_disk: &dyn Fn(&Path, &Path)| {
             let pid = fleet.find_child("airframe");
-            kill_process(pid, Signal::STOP).unwrap();
+            stop_threads(pid);
             fleet.replace_gateway(|directory| {
                 change_disk(directory, &root.join("journal-backup"));
                 change_disk(&airframe_directory, &root.join("airframe-backup"));
@@ -281,7 +281,7 @@ fn executed_command_is_not_shown_as_open_by_a_stale_journal() {
         let fleet = &Fleet::start_processes(1);
         let backup_directory = fleet.directory.path().join("backup");
         let pause = send_without_controllers(fleet, &request);
-        let gateway_pause = Pause::new(vec![fleet.get_gateway_pid()]);
+        let gateway_pause = fleet.pause_gateway();
         copy_directory(&fleet.get_journal_directory(), &backup_directory);
         drop((gateway_pause, pause));
         let executed = wait_until_final(fleet, &request);

@@ -13,7 +13,8 @@ fn is_execution(event: &ServerEvent) -> bool {
 fn stream_resumes_after_a_disconnect_and_gateway_restarts() {
     let fleet = Fleet::start_processes(2);
     fleet.run_uplink(0, "before", "set-heading", Some(1.0));
-    let mut events = fleet.open_events("");
+    // The gateway stores events, such as the processes' starts, at any time.
+    let mut events = fleet.open_events("").filter(|event| event.name != "event");
     assert_eq!(events.by_ref().take(3).map(|event| event.name).collect::<Vec<_>>(), ["aircraft", "aircraft", "ready"]);
     fleet.run_uplink(0, "live", "set-heading", Some(2.0));
     let live = events.find(is_execution).unwrap();

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -98,6 +98,13 @@ impl Fleet {
         Pause::new(processes.iter().map(|&process| self.get_pid(aircraft, process)).collect())
     }
 
+    /// Pauses the gateway until the result is dropped.
+    pub fn pause_gateway(&self) -> Pause {
+        let pid = self.get_gateway_pid();
+        stop_threads(pid);
+        Pause(vec![pid])
+    }
+
     pub fn get_gateway_pid(&self) -> Pid {
         self.find_child("gateway")
     }
@@ -149,7 +156,7 @@ impl Fleet {
     /// Stops the gateway, passes its data directory to `change_disk`, and waits until its successor answers.
     pub fn replace_gateway(&self, change_disk: impl FnOnce(&Path)) {
         let pid = self.get_gateway_pid();
-        kill_process(pid, Signal::STOP).unwrap();
+        stop_threads(pid);
         change_disk(&self.get_journal_directory());
         kill_process(pid, Signal::KILL).unwrap();
         wait_until("the gateway's exit", || rustix::process::test_kill_process(pid).err());
@@ -250,6 +257,21 @@ impl Drop for Pause {
     fn drop(&mut self) {
         self.0.iter().for_each(|&pid| _ = kill_process(pid, Signal::CONT));
     }
+}
+
+/// Sends SIGSTOP, and waits until every thread has stopped. `kill` returns earlier, while they still answer and write.
+pub fn stop_threads(pid: Pid) {
+    kill_process(pid, Signal::STOP).unwrap();
+    wait_until("every thread to stop", || {
+        let tasks = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).unwrap();
+        let mut statuses = tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("status")).ok());
+        statuses.all(|status| status.contains("State:\tT")).then_some(())
+    });
+}
+
+/// Returns an address that refuses connections. On 127.0.0.1, another test's gateway could get the released port.
+pub fn find_closed_address() -> String {
+    TcpListener::bind("127.0.0.2:0").unwrap().local_addr().unwrap().to_string()
 }
 
 pub fn create_request(id: &str, action: &str, value: Option<f32>) -> CommandRequest {

@@ -1,6 +1,6 @@
 //! Stored events, alerts and telemetry.
 
-use gerrow_api::{AircraftEvent, EventKind, EventPage, Telemetry};
+use gerrow_api::{AircraftEvent, Alert, EventKind, EventPage, Telemetry};
 use gerrow_journal::read_unix_time_ms;
 use gerrow_record::Process;
 use rustix::process::{Signal, kill_process};
@@ -39,7 +39,8 @@ fn faults_during_a_gateway_outage_are_stored_once_with_their_time_and_cause() {
     wait_for_event(&fleet, EventKind::FramesMissed, "");
     assert!([&entered, &restarted].iter().all(|event| outage_ms.contains(&(event.time_unix_us / 1000))));
 
-    let alert = fleet.get_aircraft(0).unacknowledged_alert.expect("the safe state raises an alert");
+    // A search reads the journal, and the status gets the alert of the same transaction slightly later.
+    let alert = wait_until("the safe state's alert", || fleet.get_aircraft(0).unacknowledged_alert);
     fleet.restart_gateway(true);
     assert!(fleet.get_aircraft(0).unacknowledged_alert.is_some_and(|stored| stored.time_unix_us >= alert.time_unix_us));
     kill_process(first_pid, Signal::KILL).unwrap();
@@ -59,7 +60,10 @@ fn faults_during_a_gateway_outage_are_stored_once_with_their_time_and_cause() {
 fn acknowledgement_and_telemetry_survive_a_gateway_restart() {
     let fleet = Fleet::start_processes(1);
     let _pause = fleet.pause_processes(0, &[Process::CARGO]);
-    let alert = wait_until("the alert", || fleet.get_aircraft(0).unacknowledged_alert);
+    // A stall of the machine can cause a safe state at any time, which has its own alert.
+    let alert = wait_until("the actuator's alert", || {
+        fleet.get_aircraft(0).unacknowledged_alert.filter(|alert| alert.reasons[0] == "actuator:cargo is silent")
+    });
     for (time_unix_us, expected) in
         [(alert.time_unix_us - 1, 404), (alert.time_unix_us, 200), (alert.time_unix_us, 200)]
     {
@@ -73,7 +77,9 @@ fn acknowledgement_and_telemetry_survive_a_gateway_restart() {
     fleet.replace_gateway(|_| {});
     wait_for_event(&fleet, EventKind::AlertAcknowledged, "loopback acknowledged: actuator:cargo is silent");
     wait_for_event(&fleet, EventKind::Silent, "actuator:cargo");
-    assert_eq!(fleet.get_aircraft(0).unacknowledged_alert.filter(|other| other.mode == alert.mode), None);
+    // After a later safe state, the silent actuator raises a new alert, which names that safe state too.
+    let is_repetition = |other: &Alert| other.mode == alert.mode && !other.reasons.concat().contains("safe state: ");
+    assert_eq!(fleet.get_aircraft(0).unacknowledged_alert.filter(is_repetition), None);
     assert!(list_points().contains(&point));
 }
 

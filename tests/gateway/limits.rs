@@ -18,6 +18,7 @@ fn wait_for_close(mut stream: TcpStream) {
         match stream.read(&mut [0; 65_536]) {
             Ok(0) => return,
             Ok(_) => {}
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return assert_eq!(error.kind(), ErrorKind::ConnectionReset),
         }
     }

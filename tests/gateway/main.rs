@@ -11,6 +11,8 @@ mod fleet;
 mod history;
 mod limits;
 mod recovery;
+#[path = "../support/stall_probe.rs"]
+mod stall_probe;
 mod status;
 #[path = "../support/wait.rs"]
 mod wait;

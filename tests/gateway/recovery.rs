@@ -42,7 +42,7 @@ fn history_and_replay_of_a_stale_or_empty_journal_have_every_outcome() {
     let (backup, pause) = (fleet.directory.path().join("backup"), pause_aircraft(&fleet));
     let request = create_release();
     let id = fleet.client.submit_command(0, &request, Duration::ZERO).unwrap().id;
-    let gateway_pause = Pause::new(vec![fleet.get_gateway_pid()]);
+    let gateway_pause = fleet.pause_gateway();
     copy_directory(&fleet.get_journal_directory(), &backup);
     drop((gateway_pause, pause));
     fleet.wait_until_flying();

@@ -19,7 +19,12 @@ fn gateway_with_a_full_disk_hears_a_restarted_process_and_keeps_its_alert() {
     fleet.client.submit_command(0, &create_request("turn", "set-heading", Some(10.0)), Duration::ZERO).unwrap_err();
 
     let pause = fleet.pause_processes(0, &[Process::FUEL]);
-    wait_until("a critical alert", || (fleet.get_aircraft(0).alert == AlertLevel::Critical).then_some(()));
+    let names_actuator = |reasons: &[String]| reasons.iter().any(|reason| reason.ends_with("actuator:fuel is silent"));
+    // A stall of the machine can cause a safe state at any time, whose alert is critical too.
+    wait_until("the actuator's critical alert", || {
+        Some(fleet.get_aircraft(0))
+            .filter(|aircraft| aircraft.alert == AlertLevel::Critical && names_actuator(&aircraft.alert_reasons))
+    });
     let pid = fleet.get_pid(0, Process::CHANNELS[0]);
     kill_process(pid, Signal::KILL).unwrap();
     wait_until("the channel's next boot", || {
@@ -30,8 +35,9 @@ fn gateway_with_a_full_disk_hears_a_restarted_process_and_keeps_its_alert() {
     wait_until("the end of the alert", || (fleet.get_aircraft(0).alert != AlertLevel::Critical).then_some(()));
 
     limit_file_size(None);
-    let alert = wait_until("the stored alert", || fleet.get_aircraft(0).unacknowledged_alert);
-    assert!(alert.reasons.iter().any(|reason| reason.ends_with("actuator:fuel is silent")), "{alert:?}");
+    wait_until("the stored alert", || {
+        fleet.get_aircraft(0).unacknowledged_alert.filter(|alert| names_actuator(&alert.reasons))
+    });
     wait_until("the stored event", || {
         let page: EventPage = fleet.client.fetch_json("/v1/history/events?kind=silent").ok()?;
         page.events.into_iter().find(|event| event.process == Process::FUEL)

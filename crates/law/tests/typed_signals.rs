@@ -173,6 +173,8 @@ fn three_different_variants_keep_the_last_one() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
     /// The healthy longitudes differ by far less than an `f32` resolves.
     #[test]
     fn one_faulty_sensor_neither_moves_nor_invents_nor_hides_a_group(

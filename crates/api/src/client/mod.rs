@@ -355,8 +355,9 @@ mod tests {
         address
     }
 
+    /// On 127.0.0.1, another test's server could get the released port.
     fn find_closed_address() -> SocketAddr {
-        TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+        TcpListener::bind("127.0.0.2:0").unwrap().local_addr().unwrap()
     }
 
     #[test]
