@@ -7,7 +7,7 @@ import pytest
 from playwright.sync_api import expect
 
 from browser.conftest import browser_profile, get_browser, page  # noqa: F401
-from browser.operations import open_aircraft
+from browser.operations import expect_dialog_close, open_aircraft
 from fleet import Fleet, wait_until
 
 # The fixtures above are parameters here.
@@ -31,7 +31,8 @@ def confirm_command(page, typed_number=None):
     text = dialog.inner_text()
     if typed_number is not None:
         dialog.get_by_role("textbox").fill(str(typed_number))
-    page.locator("#confirm-send").click()
+    with expect_dialog_close(page):
+        page.locator("#confirm-send").click()
     return text
 
 
@@ -155,7 +156,9 @@ def test_cut_of_the_other_valve_is_no_retry_and_a_retry_keeps_its_side(fleet, pa
         text = send_side(page, "cut-fuel-valve", "Right")
         assert "Cut fuel valve (side: Right)" in text and "This is a new command" in text
         assert "This retries" in send_side(page, "cut-fuel-valve", "Left")
-    expect(page.locator(".submissions .badge")).to_have_text(["executed"] * 2)
+    expect(page.locator(".submissions .badge.executed")).to_have_count(2)
+    # The gateway reads its connections in any order. It refuses an overtaken cut, and the console sends a successor.
+    assert page.locator(".submissions .badge:not(.executed)").all_text_contents() in ([], ["refused"])
     assert sorted(value["side"] for _, value in list_executions(fleet)) == ["Left", "Right"]
 
     send_side(page, "restart-engine", "Left")

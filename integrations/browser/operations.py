@@ -1,5 +1,8 @@
 """What an operator does in the console."""
 
+import contextlib
+from collections.abc import Iterator
+
 from playwright.sync_api import Locator, Page, expect
 
 
@@ -39,8 +42,21 @@ def confirm_hazard(page: Page, label: str, aircraft: int, click_count: int = 1) 
     dialog = page.get_by_role("dialog", name=f"{label} on aircraft {aircraft}?")
     dialog.get_by_role("textbox").fill(str(aircraft))
     command_id = dialog.locator("code").inner_text()
-    dialog.get_by_role("button", name=label).click(click_count=click_count)
+    with expect_dialog_close(page):
+        dialog.get_by_role("button", name=label).click(click_count=click_count)
     return command_id
+
+
+@contextlib.contextmanager
+def expect_dialog_close(page: Page) -> Iterator[None]:
+    """Waits for the `close` event, at which the console acts. Chromium dispatches it a frame after the input."""
+    dialog = page.locator("#confirm-dialog")
+    dialog.evaluate("""dialog => {
+        dialog.dataset.isClosed = false;
+        dialog.addEventListener("close", () => dialog.dataset.isClosed = true, {once: true});
+    }""")
+    yield
+    expect(dialog).to_have_attribute("data-is-closed", "true")
 
 
 def reload_page(page: Page) -> None:

@@ -72,6 +72,7 @@ def test_p3_commands_from_an_outage_all_execute_in_order(fleet: Fleet, page: Pag
     dropped_actions.clear()
     enter_text(page, "Altitude (m)", "3200")
     expect(page.locator("[data-field=altitude_m]")).to_contain_text("setpoint 3200 m")
+    wait_until(lambda: len(fleet.send_request("commands?state=executed")["commands"]) >= 3, "3 executions")
     executed = fleet.send_request("commands?state=executed")["commands"]
     assert [command["value"] for command in executed] == [3200, None, 2500]
 

@@ -55,8 +55,10 @@ class ScriptedGateway:
 
     def stop_clock(self):
         """No confirmation expires from now on."""
-        self.page.unroute("**/v1/gateway")
-        self.page.route("**/v1/gateway", lambda route: None)
+        held_routes = []
+        self.page.route("**/v1/gateway", lambda route: held_routes.append(route))
+        # A reply sets the page's clock. The page sends its next request only after it has handled the last reply.
+        wait_until(lambda: self.page.wait_for_timeout(20) or held_routes, "a held request for the gateway's clock")
         self.page.evaluate("performance.now = (timeMs => () => timeMs)(performance.now())")
 
     def list_actions(self):

@@ -5,7 +5,7 @@ import time
 import pytest
 from playwright.sync_api import expect
 
-from browser.operations import enter_text, open_aircraft
+from browser.operations import enter_text, expect_dialog_close, open_aircraft
 from fleet import wait_until
 
 in_both_browsers = pytest.mark.parametrize("browser_profile", ["chromium de-DE", "firefox en-US"])
@@ -66,7 +66,8 @@ def test_large_change_is_confirmed_first(fleet, page):
     enter_text(page, "Heading (°)", "27")
     dialog = page.get_by_role("dialog", name="Set the heading of aircraft 0 to 27°?")
     expect(dialog).to_contain_text("−63° from the current setpoint of 90°")
-    page.keyboard.press("Enter")
+    with expect_dialog_close(page):
+        page.keyboard.press("Enter")
     expect(dialog).to_be_hidden()
     expect(page.get_by_label("Heading (°)")).to_have_value("27")
 
