@@ -46,7 +46,7 @@ Not repeated: `quiet_cores`, record/test_machine_faults.py, the distant replicas
 | `test_run_performs_changes_and_faults_follow_their_processes` | 53720558; a full CI run beside the same load | 1 of 8 | Starved cores: 24% and 15% of the frames were missed. The first run shed aircraft. In the second, two fuel cuts took 6 and 11 frames from their first binding, which no recorded stall excused. Unchanged. |
 | `test_fleet_that_is_changed_in_a_stop_without_apply_keeps_every_command[more_hosts_and_gateways]` | 53720558 | 1 of 8 | The hosts logged overload and shed aircraft for 35 s. Unchanged. |
 | `test_failover_adds_only_its_own_duration[0]` | 53720558 | 1 of 8 | The reply came after 2.95 s, against a limit of 2.54 s; the effect came after about 2.3 s. A fleet saturated other cores then, which stalls fsyncs. Not proven. Unchanged. |
-| `test_flight_without_faults_violates_no_clause` | b03e276b | 1 of 8 | A stall caused 0.45 s of safe output just before the last read of the events, which are stored up to 2 s later. `api.events` does not allow for that delay. Unchanged. |
+| `test_flight_without_faults_violates_no_clause` | b03e276b | 1 of 8 | A stall caused 0.45 s of safe output just before the last read of the events, which are stored up to 2 s later. `api.events` did not allow for that delay. Fixed: [1200](../bugs/1200-events-stored-after-the-final-read.md). |
 | `test_upgrade_revives_no_flight_that_829db40_has_abandoned` | b03e276b | 1 of 8 | The earlier release reported `failed`, as it does if the physics misses its 100 ms window. A full garbage collection in the test's process took 80 ms, so the imported modules are now excluded from it. That it caused this failure is not shown. |
 
 `version_names_the_commit` also failed once, because the copied tree named a later commit than its binary.
@@ -60,3 +60,36 @@ Not repeated: `quiet_cores`, record/test_machine_faults.py, the distant replicas
 | `test_no_failed_system_call_gives_a_wrong_result_or_cause[restore]` | 26 | 0 | It accepts the next name for the replaced journal after a failed lookup. Its input is still a killed fleet, so the injected calls vary. The refused run's log was not available. |
 | The strict expected failure of bug 477 | 23 | 0 | "Failed" counts the runs in which it did not fail as expected. |
 | The newer strict expected failures | 44 | 0 | The same. |
+
+## A second series, with injected stalls and delays
+
+It covered system-tests/ without `quiet_cores` and `saturating`, integrations/, the short JSBSim comparison and the demo: 384 jobs, about 15 at a time on 12 cores.
+There were 2,431 runs, and 9 failed. The median job ran 5 times. The runs by commit: 4dc2dca1 (1,618), c59767f5 (603), e83de034 (210).
+
+A stall took all 12 cores at real-time priority. A delay stopped, with `ptrace`, threads of normal priority: in each run those of the test, of the supervisors or of the gateways, for a third of the time or more.
+Tests that use `strace`, the comparison and the demo got no delays. No stall of the disk was injected.
+
+| Injected | Runs | Failed |
+|---|---|---|
+| None; a load average of up to 170 | 121 | 2 |
+| Stalls of 20 to 200 ms, one in 5 s | 565 | 7 |
+| Stalls of 20 to 75 ms, one in 3 s | 355 | 0 |
+| Stalls of 20 to 50 ms, one in 3 s, and delays of 10 to 50 ms | 833 | 0 |
+| The same, but a quarter of the delays up to 160 ms (410 ms for supervisors) | 557 | 0 |
+
+| Test | Failed | Cause |
+|---|---|---|
+| promise_check/test_unrecorded_flight.py | 1 of 8 | Two corruptions assumed a flight without a safe state. Fixed, with the `api.events` failure above: [1200](../bugs/1200-events-stored-after-the-final-read.md). Then 20 of 20 passed. |
+| promise_check/test_recorded_flight.py | 1 of 5 | The same kind. Fixed: [1241](../bugs/1241-real-reset-excuses-a-corruption.md). |
+| `test_run_performs_changes_and_faults_follow_their_processes` | 1 of 7 | Starved cores: 35% of the frames were missed, and the hosts suspended aircraft. |
+| `test_stalled_disk_violates_only_the_record[airframe]` | 1 of 6 | The hosts logged overload, and suspended aircraft. The test needs 0.8 of a core. |
+| `test_documented_rolling_restart_enters_no_safe_state` | 1 of 5 | A stall of 117 ms caused the safe state. |
+| `test_acknowledged_fault_stays_critical_across_a_restart_of_the_gateway` | 1 of 6 | A stall of 182 ms caused a safe state. The test's alert replaced that one just before the click. |
+| `test_cut_passes_two_dead_actuators[set-heading-1.2]` | 1 of 5 | A stall of 145 ms began a new epoch of the surface while the heading waited, and the heading was refused. |
+| `compare_flights.py --short` | 1 of 8 | Stalls caused five safe states, and the altitudes differed by 4.3 m. |
+| `test_bug_607_every_setpoint_is_executed_after_a_stall` | 1 of 5 | A stall of 179 ms. See below. |
+
+Five missed frames enter the safe state, so the last five tests can fail after any stall of over 100 ms. The series changed none of them. The longest stall of a core during the real-time tests of two idle CI runs was 45 ms.
+
+The last failure repeats with a pause of the onboard host of 180 ms, and not with 40 or 70 ms. If a setpoint is submitted during that pause while the device's disk is stalled, it and the later ones execute only once the disk works again.
+Those whose time to live has ended by then are `refused`. By reading, the setpoint's invalidation for the old epoch waits for that disk. It takes two faults, and no answer was wrong.
