@@ -3,9 +3,6 @@
 #[expect(dead_code, reason = "this file uses a part of the fleet tests' support code")]
 #[path = "fleet/service.rs"]
 mod service;
-#[expect(dead_code, reason = "this file only counts stalled frames")]
-#[path = "support/stall_probe.rs"]
-mod stall_probe;
 #[path = "support/wait.rs"]
 mod wait;
 
@@ -19,7 +16,6 @@ use std::time::Duration;
 use gerrow::{ControlLaw, SensorFlags, Setpoints, define_fields};
 use rustix::process::Signal;
 use service::{Service, find_pid, run_gerrow, send_signal};
-use stall_probe::StallProbe;
 
 /// Set in the environment of the program under test.
 const PROGRAM_VARIABLE: &str = "GERROW_TEST_FAILING_LAW";
@@ -137,7 +133,7 @@ fn wait_for_refused_rollback(service: &Service) {
 /// P5: the setpoint is refused with its cause, and the aircraft flies on and takes the next one.
 fn check_failure(heading_deg: usize, name: &str, ends_process: bool) {
     let directory = tempfile::tempdir().unwrap();
-    let (probe, service) = (StallProbe::start_process(), start_fleet(directory.path()));
+    let service = start_fleet(directory.path());
     let count_missed_frames = || service.wait_until_healthy(None)["missed_frame_count"].as_u64().unwrap();
     let initial_count = count_missed_frames();
     let set_heading = |heading_deg, exit_code| {
@@ -148,8 +144,8 @@ fn check_failure(heading_deg: usize, name: &str, ends_process: bool) {
     let output = set_heading(heading_deg, 1);
     assert!(output.contains("refused") && output.contains("control law"), "{name}: {output}");
     set_heading(100, 0);
-    let missed_count = (count_missed_frames() - initial_count).saturating_sub(probe.count_stalled_frames(0..i64::MAX));
-    assert!(missed_count < if ends_process { 100 } else { 5 }, "{name}: {missed_count} missed frames without a stall");
+    let missed_count = count_missed_frames() - initial_count;
+    assert!(missed_count < if ends_process { 100 } else { 5 }, "{name}: {missed_count} missed frames");
     println!("test failing_law: {name} ... ok, with {missed_count} missed frames");
 }
 

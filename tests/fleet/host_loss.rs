@@ -1,24 +1,15 @@
 //! With three lanes, no onboard host is needed.
 
-use gerrow_record::FRAME_NS;
-use gerrow_runtime::clock::measure_wall_offset_ns;
 use rustix::process::Signal;
-use serde_json::Value;
 use tempfile::tempdir;
 
 use crate::service::{Service, export_events, run_gerrow, send_signal, wait_for_exit};
-use crate::stall_probe::StallProbe;
 use crate::wait::wait_until;
 use crate::{format_host_command, list_hosts, write_fleet};
 
 const ONBOARD_HOST_COUNT: usize = 6;
 /// Three times the gap after which the surface goes to the safe output.
 const OUTAGE_FRAME_COUNT: u64 = 15;
-
-/// Looks at the five missed frames before `entry_ns`, and at five more, for which a stall can delay the entry's event.
-fn is_entry_after_stall(probe: &StallProbe, entry_ns: i64) -> bool {
-    probe.explains_safe_state(entry_ns - 10 * FRAME_NS..entry_ns)
-}
 
 /// P1 to P5.
 #[test]
@@ -28,7 +19,6 @@ fn aircraft_fly_on_while_each_onboard_host_is_paused_and_killed() {
     let keys = format!("hosts = {onboard:?}\ngateway_hosts = ['{ground}']\nairframe_hosts = ['{rig}']");
     write_fleet(directory.path(), &format!("version = 2\naircraft = 1\n{keys}"));
     let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
-    let probe = StallProbe::start_process();
     let (ground, rig) = (start_host(ground), start_host(rig));
     let mut services: Vec<_> = onboard.iter().map(start_host).collect();
     let wait_for_frame = |frame: u64| {
@@ -55,19 +45,18 @@ fn aircraft_fly_on_while_each_onboard_host_is_paused_and_killed() {
         }
     }
     let frames = first_frame..wait_for_frame(0);
-    let list_entries = || -> Vec<(u64, i64)> {
+    let list_entry_frames = || -> Vec<u64> {
         let events = export_events(directory.path(), &hosts.join(" "), "safe_output");
         let entries = events.iter().filter(|event| event["entered"] == true);
-        entries.map(|event| (event["frame"].as_u64().unwrap(), event["time_ns"].as_i64().unwrap())).collect()
+        entries.map(|event| event["frame"].as_u64().unwrap()).collect()
     };
     [ground].into_iter().chain(services).for_each(Service::stop_process);
     // The shutdown of the onboard hosts shows that the airframe records an entry.
-    wait_until("an entry into the safe output", || list_entries().pop().filter(|&(frame, _)| frame >= frames.end));
+    wait_until("an entry into the safe output", || list_entry_frames().pop().filter(|&frame| frame >= frames.end));
     rig.stop_process();
     run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
-    let mut entries = list_entries();
-    entries.retain(|&(frame, time_ns)| frames.contains(&frame) && !is_entry_after_stall(&probe, time_ns));
-    assert!(entries.is_empty(), "entries into the safe output without a stall: {entries:?} in {frames:?}");
+    let entry_frames = list_entry_frames();
+    assert!(!entry_frames.iter().any(|frame| frames.contains(frame)), "{entry_frames:?} in {frames:?}");
 }
 
 /// P4, P5.
@@ -80,7 +69,6 @@ fn outage_of_the_only_onboard_host_is_counted_and_stored() {
     let gateway = format!("gateway_hosts = ['{ground}']\n[[gateway]]\nhost = '{ground}'\nport = 0");
     write_fleet(directory.path(), &format!("version = 2\naircraft = 1\nhosts = ['{onboard}']\n{gateway}"));
     let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
-    let probe = StallProbe::start_process();
     let (ground, service) = (start_host(ground), start_host(onboard));
     let read_counters = || {
         let aircraft = ground.wait_until_healthy(None);
@@ -99,23 +87,13 @@ fn outage_of_the_only_onboard_host_is_counted_and_stored() {
     let [last_frame, _] = read_counters();
     let expected_counts = MIN_FRAME_COUNT..=last_frame - first_frame;
     let is_counted = |count: Option<u64>| count.is_some_and(|count| expected_counts.contains(&(count - first_count)));
-    let counted = ground.wait_for_aircraft(|aircraft| is_counted(aircraft["missed_frame_count"].as_u64()));
-    let last_count = counted["missed_frame_count"].as_u64().unwrap();
-    let is_caused_by_stall = |event: &&Value| {
-        is_entry_after_stall(&probe, 1000 * event["time_unix_us"].as_i64().unwrap() - measure_wall_offset_ns())
-    };
+    ground.wait_for_aircraft(|aircraft| is_counted(aircraft["missed_frame_count"].as_u64()));
     ground.wait_for_json("/v1/history/events?limit=500", |page| {
         let events = page["events"].as_array().unwrap();
-        let iter_events = |kind| events.iter().filter(move |event| event["kind"] == kind);
+        let iter_causes = |kind| events.iter().filter(move |event| event["kind"] == kind).map(|event| &event["cause"]);
         let parse_count = |cause: &str| cause.split_once("missed ")?.1.split(' ').next()?.parse::<u64>().ok();
-        let event_sum = iter_events("frames_missed").filter_map(|event| parse_count(event["cause"].as_str()?)).sum();
-        // The events also count the frames that were missed before `first_frame` and after `last_frame`.
-        let [_, current_count] = read_counters();
-        let max_sum = expected_counts.end() + first_count + (current_count - last_count);
-        let stall_count = iter_events("safe_state_entered").filter(is_caused_by_stall).count();
-        let [entry_count, exit_count] = ["safe_state_entered", "safe_state_left"].map(|kind| iter_events(kind).count());
-        (MIN_FRAME_COUNT..=max_sum).contains(&event_sum)
-            && (1..=1 + stall_count).contains(&entry_count)
-            && exit_count == entry_count
+        let event_sum = iter_causes("frames_missed").filter_map(|cause| parse_count(cause.as_str()?)).sum();
+        expected_counts.contains(&event_sum)
+            && ["safe_state_entered", "safe_state_left"].into_iter().all(|kind| iter_causes(kind).count() == 1)
     });
 }

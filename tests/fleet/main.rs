@@ -10,8 +10,6 @@ mod moves;
 mod physics;
 mod record;
 mod service;
-#[path = "../support/stall_probe.rs"]
-mod stall_probe;
 mod tool_failures;
 #[path = "../support/wait.rs"]
 mod wait;

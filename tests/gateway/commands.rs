@@ -3,13 +3,11 @@ use std::time::Duration;
 
 use gerrow_api::{AlertLevel, CommandRequest, HistoryPage};
 use gerrow_record::{CommandState, Process};
-use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_uplink::AircraftMode;
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::Value;
 
 use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
-use crate::stall_probe::StallProbe;
 use crate::wait::wait_until;
 
 /// P2
@@ -147,15 +145,12 @@ fn full_disk_refuses_commands_and_loses_none() {
 /// F1, P5
 #[test]
 fn lost_redundancy_raises_an_alert_and_a_short_pause_does_not() {
-    const MAX_STATUS_AGE_NS: i64 = 1_000_000_000;
-    let (probe, fleet) = (StallProbe::start_process(), Fleet::start_processes(1));
+    let fleet = Fleet::start_processes(1);
     for index in 0..30 {
         let pause = (index % 10 == 0).then(|| fleet.pause_processes(0, &[Process::COMPUTERS[index / 6]]));
         thread::sleep(Duration::from_millis(30));
         drop(pause);
-        let (reasons, now_ns) = (fleet.get_aircraft(0).alert_reasons, read_monotonic_ns());
-        let has_stall = probe.explains_safe_state(now_ns - MAX_STATUS_AGE_NS..now_ns);
-        assert!(reasons.iter().all(|reason| has_stall && reason.starts_with("safe state: ")), "{reasons:?}");
+        assert_eq!(fleet.get_aircraft(0).alert_reasons, [""; 0]);
     }
 
     let _first = fleet.pause_processes(0, &Process::CHANNELS[..1]);

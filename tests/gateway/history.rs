@@ -1,6 +1,6 @@
 //! Stored events, alerts and telemetry.
 
-use gerrow_api::{AircraftEvent, Alert, EventKind, EventPage, Telemetry};
+use gerrow_api::{AircraftEvent, EventKind, EventPage, Telemetry};
 use gerrow_journal::read_unix_time_ms;
 use gerrow_record::Process;
 use rustix::process::{Signal, kill_process};
@@ -77,9 +77,7 @@ fn acknowledgement_and_telemetry_survive_a_gateway_restart() {
     fleet.replace_gateway(|_| {});
     wait_for_event(&fleet, EventKind::AlertAcknowledged, "loopback acknowledged: actuator:cargo is silent");
     wait_for_event(&fleet, EventKind::Silent, "actuator:cargo");
-    // After a later safe state, the silent actuator raises a new alert, which names that safe state too.
-    let is_repetition = |other: &Alert| other.mode == alert.mode && !other.reasons.concat().contains("safe state: ");
-    assert_eq!(fleet.get_aircraft(0).unacknowledged_alert.filter(is_repetition), None);
+    assert_eq!(fleet.get_aircraft(0).unacknowledged_alert.filter(|other| other.mode == alert.mode), None);
     assert!(list_points().contains(&point));
 }
 

@@ -11,8 +11,6 @@ mod fleet;
 mod history;
 mod limits;
 mod recovery;
-#[path = "../support/stall_probe.rs"]
-mod stall_probe;
 mod status;
 #[path = "../support/wait.rs"]
 mod wait;
