@@ -159,7 +159,8 @@ impl Uplink {
                 _ if open.is_protected() && is_answering => continue,
                 _ if open.is_protected() => break,
                 (false, None) => continue,
-                (false, Some(_)) if !is_answering => break,
+                // The device of a rejected command is not read, and its deadline is already known.
+                (false, Some(_)) if !is_answering && !open.is_rejected() => break,
                 _ => {}
             }
             let turn_end = handover_end.max(previous.map_or(Frame(0), |(previous_actuator, deadline)| {

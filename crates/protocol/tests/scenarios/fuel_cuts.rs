@@ -45,6 +45,8 @@ struct Case {
     /// Each is followed by this many frames.
     faults: Vec<(Process, ActuatorFault, u64)>,
     actions: Vec<CommandAction>,
+    /// The index of an action that is cancelled before the fuel cut's submission.
+    cancelled_index: Option<usize>,
     /// Between `actions` and the fuel cut.
     gap_frames: u64,
     loss_seed: Option<u64>,
@@ -72,6 +74,9 @@ impl Case {
         }
         submit_actions(&mut aircraft, &self.actions);
         aircraft.run_frames(self.gap_frames);
+        if let Some(index) = self.cancelled_index {
+            aircraft.call_gateway(|uplink, _| uplink.cancel_command(&index.to_string().parse().unwrap(), None));
+        }
         aircraft.submit_command("cut", CUT_FUEL_VALVE, None, 10_000);
         let mut frame_count = 0;
         aircraft.wait_until(500, |aircraft| {
@@ -88,7 +93,11 @@ impl Case {
         for (index, action) in self.actions.iter().enumerate().filter(|_| self.failover.is_none()) {
             let is_dead = self.faults.iter().any(|&(actuator, ..)| actuator == action.get_actuator());
             let has_executed = aircraft.history.list_executed_ids().contains(&index.to_string().as_str());
-            assert!(is_dead || has_executed, "command {index} of a healthy actuator was aborted: {self:?}");
+            let is_cancelled = self.cancelled_index == Some(index);
+            assert!(
+                is_dead || is_cancelled || has_executed,
+                "command {index} of a healthy actuator was aborted: {self:?}"
+            );
         }
         // A failover ends when the new leader has heard the aircraft, which takes a round trip.
         let failover_frames = self.failover.map_or(0, |(_, duration)| duration + self.round_trip_frames);
@@ -137,6 +146,7 @@ impl Case {
             actions: (0..=draw_below(6) + draw_below(4) / 3 * draw_below(55))
                 .map(|_| OTHER_ACTIONS[draw_below(3) as usize])
                 .collect(),
+            cancelled_index: None,
             gap_frames: draw_below(2) * draw_below(100),
             loss_seed: Some(seed),
             failover: (draw_below(3) == 0).then(|| (1 + draw_below(100), 12 + draw_below(10))),
@@ -455,5 +465,17 @@ fn p3_waits_of_several_fuel_cuts_behind_dead_actuators_do_not_add_up() {
             let actions = vec![first, CUT_FUEL_VALVE, second, CUT_FUEL_VALVE, first, RESTART_ENGINE, second];
             Case { round_trip_frames, faults: list_kills(&dead_actions), actions, ..Case::default() }.check_wait();
         }
+    }
+}
+
+/// Bug 1301.
+#[test]
+fn p3_cancelled_command_between_those_of_a_dead_actuator_adds_no_wait() {
+    for (cancelled_action, gap_frames) in
+        [SET_HEADING, RESTART_ENGINE].into_iter().flat_map(|action| [1, 3, 10].map(|gap| (action, gap)))
+    {
+        let faults = vec![(RELEASE_CARGO.get_actuator(), ActuatorFault::Paused, 0)];
+        let actions = vec![RELEASE_CARGO, cancelled_action, RELEASE_CARGO];
+        Case { faults, actions, cancelled_index: Some(1), gap_frames, ..Case::default() }.check_wait();
     }
 }
