@@ -171,6 +171,7 @@ impl Uplink {
             }
         }
         for actuator in Process::ACTUATORS {
+            uplink.mark_answered_commands(actuator);
             if uplink.chains[get_chain_index(actuator)].has_read_mark() {
                 uplink.confirm_witnessed_commands(actuator);
             }

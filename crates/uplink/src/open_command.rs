@@ -45,6 +45,8 @@ pub struct OpenCommand {
     pub denied_sequences: [Sequence; 2],
     /// How many commands of its actuator this boot had signed or inherited before it.
     pub signed_index: Option<u64>,
+    /// Whether its actuator must have answered an earlier boot for it.
+    pub was_answered: bool,
     /// The record that this boot has signed for it.
     pub chain_record: Option<ChainRecord>,
     /// The frames of each channel's last two bindings.
@@ -68,6 +70,7 @@ impl OpenCommand {
             conflict: None,
             denied_sequences: Default::default(),
             signed_index: None,
+            was_answered: false,
             chain_record: None,
             bindings: Default::default(),
         }

@@ -93,7 +93,8 @@ struct DueInquiries {
 
 impl DueInquiries {
     fn push_command(&mut self, open: &OpenCommand) {
-        self.queues[usize::from(open.phase != CommandPhase::Sent)].push_back(open.get_id().clone());
+        self.queues[usize::from(open.phase != CommandPhase::Sent || open.was_answered)]
+            .push_back(open.get_id().clone());
     }
 
     fn pop_command(&mut self) -> Option<CommandId> {

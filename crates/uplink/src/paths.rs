@@ -48,9 +48,18 @@ impl Uplink {
         commands.into_iter().any(|open| {
             open.phase == CommandPhase::Sent
                 && open.get_actuator() == actuator
-                && open.signed_index.is_some_and(|index| next_index - index >= MAX_EXECUTION_COUNT as u64)
+                && open.signed_index.is_some_and(|index| next_index >= index + MAX_EXECUTION_COUNT as u64)
                 && !self.has_distant_expiry(open, self.time.get_now_ns())
         })
+    }
+
+    /// An answer is not journaled. But an earlier boot had it if it signed [`MAX_EXECUTION_COUNT`] successors, so such an
+    /// inherited command counts as the next to be signed, and blocks no signature before as many further ones.
+    pub(crate) fn mark_answered_commands(&mut self, actuator: Process) {
+        let signed = self.queue.iter_mut().filter(|open| open.get_actuator() == actuator && open.get_sent().is_some());
+        for open in signed.rev().skip(MAX_EXECUTION_COUNT).filter(|open| open.is_rejected()) {
+            (open.was_answered, open.signed_index) = (true, Some(MAX_EXECUTION_COUNT as u64));
+        }
     }
 
     /// Returns whether `predicate` holds for the latest report of a majority of the processes of `actuator`.

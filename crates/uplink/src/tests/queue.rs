@@ -396,9 +396,8 @@ fn inherited_command_is_given_up_if_the_frames_have_gone_back_since_its_acceptan
     }
 }
 
-/// An expected failure: see journal/bugs/1262-fuel-cut-waits-for-inherited-backlog.md.
+/// Bug 1262.
 #[test]
-#[should_panic = "the fuel cut waits for the inherited backlog"]
 fn fuel_cut_does_not_wait_for_inherited_commands_that_were_closed_long_ago() {
     let mut earlier = TestGateway::with_complete_journal();
     earlier.logs.clear();
