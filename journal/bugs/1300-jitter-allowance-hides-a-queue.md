@@ -23,5 +23,6 @@ With that, 340 of 1,000 seeds exceeded the limit at 160 kbit/s, with waits of up
 The first three variants were wrong guesses, made before a trace of the window showed the cause.
 
 **Cost and limit.** With a jitter of 200 ms, the slowest of 100 runs refreshed an aircraft after 1.1 s instead of 0.4 s. The allowance still grows with the jitter, so the wait has no bound below 450 ms.
+An independent test on real processes, with 200 ms of jitter towards the followers and 40 ms back, got 503 for 14 of 154 requests, against 6 of 220 before. The fix is kept, since a delayed heartbeat costs the leader.
 
 **Test.** `statuses_build_no_queue_on_a_narrow_link` now runs 60 seeds, with the same limits. Its first fails without the fix.
