@@ -14,3 +14,5 @@ On real processes, the same cut then executed in 0.06 s (one run).
 Marking those commands as answered is not enough: 64 new executions would then evict their closures, and they would stay `unknown` for good, as in [bug 139](139-closure-backlog-leaves-unknown.md).
 
 **Test.** `fuel_cut_does_not_wait_for_inherited_commands_that_were_closed_long_ago`, which failed before the fix.
+
+The change passed the model check, the seeds 9200000 to 9204999 and the fixed seeds.

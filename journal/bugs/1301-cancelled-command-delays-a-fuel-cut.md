@@ -9,3 +9,5 @@
 **Fix.** It continues past a rejected command, whose deadline is known. The same case then took 1.6 s on real processes. No cost was seen.
 
 **Test.** `p3_cancelled_command_between_those_of_a_dead_actuator_adds_no_wait`, which waited 166 frames without the fix.
+
+The change passed the model check, the seeds 9200000 to 9204999 and the fixed seeds.
