@@ -1,4 +1,4 @@
-# Each rejected command of a batch delays its fuel cut by a round trip
+# Each rejected command of a batch delays its fuel cut by a round trip (open)
 
 **Found by.** An independent test of the fix of [bug 932](932-fuel-cut-waits-for-holds-in-its-batch.md).
 
@@ -6,11 +6,10 @@
 
 **Cause.** A failure ends the window of submissions, so each costs a round trip to the leader.
 
-**Fix.** At the first failure over 1 s after the batch's arrival, one read tells which of the commands ahead of the last cut are stored. The new ones get 429 without a submission, or 503 after a 503. The stored ones follow the cut.
-Nothing is skipped if the cut is stored, so a retry of the batch makes progress.
+**Tried, and undone.** At the first failure over 1 s after the batch's arrival, the new commands ahead of the last cut got 429 or 503 without a submission. The cut then executed in 20 of 20 runs.
+An independent test found a regression (bug 1278) that needs no fault. One 400 in a slow batch gave valid commands 429, so their retries followed the cut. If the cut was invalid too, they got 429 in every attempt.
+Skipping only after a 429 or 503 would still do that in a lasting gap.
 
 **Rejected.** Letting successors pass a failure within their window: only `predecessor_ids` keep their order when calls are repeated at another leader.
 
-**Cost.** A skipped command may get 429 although its own actuator has a slot. Commands that succeed still cost a round trip for each 16.
-
-**Tests.** `test_fuel_cut_does_not_wait_for_a_round_trip_of_each_rejected_command` and `only_new_commands_ahead_of_a_new_fuel_cut_are_skipped`.
+**What would fix it.** One operation that carries an aircraft's whole queue to the leader, where a failure costs no round trip.

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from launcher import CreateFleet, Fleet, Topology, require_setup, wait_until
 from launcher.api import Json
-from launcher.network import delay_packets
 
 SYNC_DELAY_US = 200_000
 CUT = {"aircraft": 0, "id": "cut", "action": "cut-fuel-valve"}
@@ -93,18 +92,3 @@ def test_retry_of_a_batch_does_not_undo_a_setpoint_that_an_invalid_one_follows(s
     assert fleet.api.wait_for_final_state("to-20", 30)["state"] == "executed"
     assert [result["status"] for result in submit_batch(fleet, commands)] == [200, 200, 200, 400]
     assert fleet.api.wait_for_final_state("to-10", 15)["state"] == "refused"
-
-
-def test_fuel_cut_does_not_wait_for_a_round_trip_of_each_rejected_command(start_fleet: CreateFleet) -> None:
-    """Bug 1261. With a round trip of 0.2 s from the follower for each of 136 rejections, the cut would expire."""
-    fleet = start_fleet(Topology(onboard_count=1, ground_count=3, replica_count=3, is_routed=True))
-    leader, [follower, other_follower] = fleet.get_replica_roles()
-    with delay_packets([follower], [leader, other_follower], 0.1), fleet.get_process("actuator:engine").pause():
-        wait_until(lambda: follower.api.send_request("GET", "/v1/commands").status == 200, "the follower serves reads")
-        cut = CUT | {"issued_at_ms": int(time.time() * 1000), "ttl_ms": 20_000}
-        body = {"commands": [*create_restarts(200), cut]}
-        reply = follower.api.send_request("POST", "/v1/commands", body, timeout_s=60)
-        require_setup(reply.status == 200, f"the batch got {reply}")
-        statuses = [result["status"] for result in reply.body["results"]]
-        require_setup(statuses[-2] != 200, "the last engine restart has found a slot")
-        assert leader.api.wait_for_final_state("cut", 30)["state"] == "executed"

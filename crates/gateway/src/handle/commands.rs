@@ -1,13 +1,12 @@
 //! The requests about one command or chain, which go to the leader.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gerrow_api::{ApiError, Command};
 use gerrow_gateway_core::operation::{Operation, Reply, SubmitRequest, Target};
 use gerrow_journal::inbox::Withdrawal;
-use gerrow_journal::{JournalView, read_unix_time_ms};
+use gerrow_journal::read_unix_time_ms;
 use gerrow_record::{CommandId, CommandState, Process};
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
@@ -92,16 +91,6 @@ impl Gateway {
             return Ok(command);
         }
         self.0.group.call_leader(Operation::Find { id: id.clone(), target }).await.map(Reply::into_command)
-    }
-
-    /// Returns those of `ids` that have a row in the journal. An absent ID is not proven to be new.
-    pub(crate) async fn filter_stored_ids(&self, ids: Vec<CommandId>) -> Result<BTreeSet<CommandId>, ApiError> {
-        self.0.group.wait_until_current().await?;
-        let find_rows = move |view: &JournalView| {
-            let results = ids.into_iter().map(|id| Ok(view.find_command(&id)?.map(|_| id)));
-            results.filter_map(Result::transpose).collect()
-        };
-        self.read_journal(&self.0.lookup_permits, find_rows).await
     }
 
     /// Returns the command when it has an outcome, or as it is after `timeout`.

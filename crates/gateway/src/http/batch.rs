@@ -1,6 +1,6 @@
 //! Many submissions in one request.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use axum::Json;
@@ -29,9 +29,6 @@ pub const PATH: &str = "/v1/commands";
 const MAX_WINDOW_SIZE: usize = 16;
 /// How long after a batch's arrival its commands may be held, if a protective command of their aircraft follows them.
 const MAX_PROTECTIVE_DELAY: Duration = Duration::from_millis(500);
-/// From this long after its arrival, a failure ends the submissions ahead of a protective command. Each further failure would
-/// cost it a round trip to the leader.
-const SKIP_DELAY: Duration = Duration::from_secs(1);
 
 /// A [`BatchRequest`] with each command's own text, so that a malformed command fails alone.
 #[derive(Serialize, Deserialize)]
@@ -151,40 +148,6 @@ impl FailedRequests {
     }
 }
 
-/// Returns the IDs of `queue` up to its last protective command, or none if only protective ones precede that.
-fn list_leading_ids(queue: &VecDeque<(usize, SubmitRequest)>) -> Vec<CommandId> {
-    let is_protective = |(_, request): &(usize, SubmitRequest)| request.spec.action.is_protective();
-    let leading = queue.range(..queue.iter().rposition(is_protective).map_or(0, |index| index + 1));
-    if leading.clone().all(is_protective) {
-        return Vec::new();
-    }
-    leading.map(|(_, request)| request.spec.id.clone()).collect()
-}
-
-/// Removes and returns the new, unprotective commands ahead of the last protective one, unless that is stored. Stored
-/// commands already have their order, and move behind it.
-fn take_skipped_requests(
-    queue: &mut VecDeque<(usize, SubmitRequest)>,
-    stored_ids: &BTreeSet<CommandId>,
-) -> Vec<(usize, SubmitRequest)> {
-    let is_protective = |(_, request): &(usize, SubmitRequest)| request.spec.action.is_protective();
-    let is_stored = |(_, request): &(usize, SubmitRequest)| stored_ids.contains(&request.spec.id);
-    let Some(last_index) = queue.iter().rposition(is_protective).filter(|&index| !is_stored(&queue[index])) else {
-        return Vec::new();
-    };
-    let (stored, new): (Vec<_>, Vec<_>) = queue.drain(..=last_index).partition(is_stored);
-    let (protective, skipped): (Vec<_>, Vec<_>) = new.into_iter().partition(is_protective);
-    *queue = protective.into_iter().chain(stored).chain(std::mem::take(queue)).collect();
-    skipped
-}
-
-/// `failure_status` is that of the earlier command. After a 503 the journal may lack a stored ID, which must not get 429.
-fn describe_skip(failure_status: u16) -> ApiError {
-    let message =
-        "nothing was stored: an earlier command of its batch has failed, and a protective one must not wait; retry";
-    if failure_status == 503 { ApiError::Unavailable(message.into()) } else { ApiError::Overloaded(message.into()) }
-}
-
 /// Submits one aircraft's commands, each with its index in the batch. They go in windows, so that they share commits. A
 /// command that is held or fails ends its window, and the next is smaller, since each attempt counts against the rate limit.
 async fn submit_queue(
@@ -195,7 +158,7 @@ async fn submit_queue(
     timeout: Duration,
 ) -> Vec<(usize, BatchResult)> {
     let (arrival_time, gateway, mut waits, mut window_size) = (Instant::now(), &gateway, Vec::new(), 1);
-    let (mut failed_requests, mut has_skipped) = (FailedRequests::default(), false);
+    let mut failed_requests = FailedRequests::default();
     link_successors(&mut queue);
     while !queue.is_empty() {
         let window = Vec::from_iter(queue.drain(..window_size.min(queue.len())));
@@ -212,25 +175,11 @@ async fn submit_queue(
         let results = join_all(submissions).await;
         let accepted_count = results.iter().filter(|result| result.is_ok()).count();
         window_size = (2 * accepted_count).clamp(1, MAX_WINDOW_SIZE);
-        let mut answered = Vec::new();
-        for (entry, submitted) in window.into_iter().zip(results).rev() {
-            match submitted.as_ref().err() == Some(&SubmitRequest::describe_missing_predecessor()) {
-                true => queue.push_front(entry),
-                false => answered.push((entry, submitted)),
+        for ((index, request), submitted) in window.into_iter().zip(results).rev() {
+            if submitted.as_ref().err() == Some(&SubmitRequest::describe_missing_predecessor()) {
+                queue.push_front((index, request));
+                continue;
             }
-        }
-        let failure_status =
-            answered.iter().filter_map(|(_, submitted)| Some(submitted.as_ref().err()?.get_status())).max();
-        if let Some(status) = failure_status.filter(|_| !has_skipped && arrival_time.elapsed() >= SKIP_DELAY) {
-            let ids = list_leading_ids(&queue);
-            let stored_ids = if ids.is_empty() { Ok(BTreeSet::new()) } else { gateway.filter_stored_ids(ids).await };
-            if let Ok(stored_ids) = stored_ids {
-                has_skipped = true;
-                let skipped = take_skipped_requests(&mut queue, &stored_ids);
-                answered.extend(skipped.into_iter().map(|entry| (entry, Err(describe_skip(status)))));
-            }
-        }
-        for ((index, request), submitted) in answered {
             failed_requests.observe_status(
                 index,
                 request,
@@ -249,30 +198,6 @@ async fn submit_queue(
 mod tests {
     use super::*;
 
-    fn create_request(index: usize, action: &str, issued_at_ms: Option<u64>) -> SubmitRequest {
-        let (id, value) = (index.to_string(), action.starts_with("set-").then_some(10.0).into());
-        let request = CommandRequest { id, action: action.into(), value, issued_at_ms, ..Default::default() };
-        SubmitRequest::parse(0, &request).unwrap()
-    }
-
-    /// Bug 1261.
-    #[test]
-    fn only_new_commands_ahead_of_a_new_fuel_cut_are_skipped() {
-        let actions =
-            ["release-cargo", "set-heading", "cut-fuel-valve", "restart-engine", "cut-fuel-valve", "set-heading"];
-        for (stored_id, expected_skipped, expected_queue) in
-            [("1", &[0, 3][..], &[2, 4, 1, 5][..]), ("4", &[], &[0, 1, 2, 3, 4, 5])]
-        {
-            let requests =
-                actions.iter().enumerate().map(|(index, action)| (index, create_request(index, action, None)));
-            let mut queue = VecDeque::from_iter(requests);
-            assert_eq!(list_leading_ids(&queue).len(), 5);
-            let skipped = take_skipped_requests(&mut queue, &[stored_id.parse().unwrap()].into());
-            assert_eq!(Vec::from_iter(skipped.iter().map(|&(index, _)| index)), expected_skipped);
-            assert_eq!(Vec::from_iter(queue.iter().map(|&(index, _)| index)), expected_queue);
-        }
-    }
-
     /// Bugs 933 and 1260.
     #[test]
     fn command_names_the_earlier_failed_ones_that_it_replaces() {
@@ -289,6 +214,17 @@ mod tests {
             ("cut-fuel-valve", Some(7), 200, &["2"]),
             ("cut-fuel-valve", None, 200, &["2"]),
         ];
+        let create_request = |index: usize, action: &str, issued_at_ms| {
+            let value = action.starts_with("set-").then_some(10.0).into();
+            let request = CommandRequest {
+                id: index.to_string(),
+                action: action.into(),
+                value,
+                issued_at_ms,
+                ..Default::default()
+            };
+            SubmitRequest::parse(0, &request).unwrap()
+        };
         let mut failed_requests = FailedRequests::default();
         // A later command of a window can fail before an earlier one is submitted again.
         failed_requests.observe_status(11, create_request(11, "restart-engine", None), 429);
