@@ -6,6 +6,10 @@
 
 **Fix.** Before its first pass, the supervisor compares each record with its copy. If that has a later segment, or one with other contents, the record gets a new directory.
 
+The first version took the zeros that a power loss leaves for other contents, and split the archive; an independent test found that. They now count as equal.
+
+**Left.** `archive-name` is not synced, so a power loss in its first 30 s also gives the record a new directory.
+
 **Cost.** Two small reads for each segment at a start. After a stale disk, what the host still has is archived twice.
 
 **Test.** `record_on_a_stale_disk_is_archived_in_a_new_directory`.

@@ -4,6 +4,7 @@ An independent test found all three, after the restore of an earlier backup.
 
 **1290.** A host that had been removed and renewed was listed twice. `gerrow drain` found the old entry, moved nothing, and exited with 0.
 A host that the coordinator learns from a configuration now marks each earlier one of its name as removed. A renewed host that runs nothing is not learned that way.
+Still open, by a second independent test: if the earlier index is learned last, from a retired aircraft's configuration, both stay active.
 The test is `host_that_was_renewed_since_the_backup_replaces_its_earlier_entry`.
 
 **1291.** Gateway 0 refused every fleet file, since gateway 1 had added and retired an aircraft beyond its count. A gateway other than the last now raises its count first.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_api::changes::{HostRole, HostState};
 use gerrow_configuration::{Configuration, GatewayReplicas, HostIdentity, Release};
-use gerrow_record::{ProcessSet, TailNumbers};
+use gerrow_record::{ProcessSet, TailNumber, TailNumbers};
 use serde::{Deserialize, Serialize};
 
 /// Stored values, or those of one atomic write. An absent one has not changed.
@@ -49,9 +49,19 @@ pub struct Inventory {
     /// Those of the fleet file with which a single gateway has last started.
     #[serde(default)]
     pub file_tail_numbers: TailNumbers,
+    /// The entries of `tail_numbers` before each change of them.
+    #[serde(default)]
+    pub former_tail_numbers: BTreeSet<(u32, TailNumber)>,
 }
 
 impl Inventory {
+    /// Returns the entries of a fleet file that no change has replaced. Only those can be newer than the journal.
+    pub fn select_unreplaced(&self, file: &TailNumbers) -> TailNumbers {
+        let entries = file.iter_entries().map(|(aircraft, tail_number)| (aircraft, tail_number.clone()));
+        let unreplaced = BTreeMap::from_iter(entries.filter(|entry| !self.former_tail_numbers.contains(entry)));
+        unreplaced.try_into().expect("a subset has no duplicates")
+    }
+
     /// Ignores removed hosts, whose names may be used again.
     pub fn find_host(&self, name: &str) -> Option<&Host> {
         self.hosts

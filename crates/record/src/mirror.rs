@@ -53,7 +53,9 @@ fn has_other_contents(paths: [PathBuf; 2]) -> bool {
             .and_then(|file| file.read_exact_at(&mut bytes, end.saturating_sub(COMPARED_BYTES)))
             .map(|()| bytes)
     };
-    matches!(paths.map(read_end), [Ok(first), Ok(second)] if first != second)
+    let [Ok(source), Ok(target)] = paths.map(read_end) else { return false };
+    // A power loss leaves zeros in place of the source's unsynced bytes.
+    source.into_iter().zip(target).any(|(own, copied)| own != 0 && own != copied)
 }
 
 /// Returns whether `target` has a segment that `source` has lost, and whose number it uses again.

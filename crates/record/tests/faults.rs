@@ -422,6 +422,11 @@ fn record_on_a_stale_disk_is_archived_in_a_new_directory() {
         [0..20, 100..200].into_iter().for_each(|frames| write_run(directory.path(), frames, UNBOUNDED_BYTES));
         mirror.copy_segments(true).unwrap();
         assert_eq!(mirror.detach_diverged_records().unwrap().len(), 0);
+        let mut bytes = fs::read(get_segment_path(directory.path(), 1)).unwrap();
+        let synced_count = bytes.len() - 100;
+        bytes[synced_count..].fill(0);
+        fs::write(get_segment_path(directory.path(), 1), bytes).unwrap();
+        assert_eq!(mirror.detach_diverged_records().unwrap().len(), 0, "a tail of zeros is no other segment");
         fs::remove_file(get_segment_path(directory.path(), 1)).unwrap();
         write_run(directory.path(), 1000..1000 + frame_count, UNBOUNDED_BYTES);
         let [detached] = mirror.detach_diverged_records().unwrap().try_into().unwrap();

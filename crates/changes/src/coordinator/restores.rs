@@ -37,12 +37,13 @@ impl Coordinator {
         }
     }
 
-    /// Drops the tail numbers that `file` gives to other aircraft, unless the journal has seen that table. A single gateway
+    /// Drops the tail numbers that `file` gives to other aircraft, unless the journal has seen that entry. A single gateway
     /// can't tell a stale disk from a file that has yet to be applied.
     pub fn compare_tail_numbers(&mut self, file: &TailNumbers) {
         let inventory = &mut self.inventory;
         if inventory.file_tail_numbers != *file {
-            inventory.tail_numbers = inventory.tail_numbers.take().map(|stored| stored.select_undisputed(file));
+            let unreplaced = inventory.select_unreplaced(file);
+            inventory.tail_numbers = inventory.tail_numbers.take().map(|stored| stored.select_undisputed(&unreplaced));
             inventory.file_tail_numbers = file.clone();
             self.unwritten.inventory = Some(inventory.clone());
         }

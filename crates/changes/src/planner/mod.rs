@@ -400,6 +400,8 @@ impl<'a> Planner<'a> {
         let removed = current.iter_entries().filter(|&(aircraft, _)| desired.get_tail_number(aircraft).is_none());
         self.plan.edits.extend(removed.map(|(_, tail_number)| format!("remove the tail number {tail_number}")));
         if current != desired {
+            let entries = current.iter_entries().map(|(aircraft, tail_number)| (aircraft, tail_number.clone()));
+            self.inventory.former_tail_numbers.extend(entries);
             self.inventory.tail_numbers = Some(desired.clone());
         }
         Ok(())

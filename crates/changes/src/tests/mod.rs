@@ -3,9 +3,11 @@ mod deployments;
 mod key_files;
 mod world;
 
+use std::collections::BTreeMap;
+
 use gerrow_api::changes::ChangeState;
 use gerrow_configuration::Configuration;
-use gerrow_record::Process;
+use gerrow_record::{Process, TailNumbers};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -327,6 +329,25 @@ fn restored_gateway_accepts_the_retirement_of_an_aircraft_that_a_later_gateway_h
     let Change::Apply { fleet, .. } = &mut change else { unreachable!() };
     (fleet.gateways, fleet.retired_aircraft) = (vec![fleet.gateways[0].clone(); 2], vec![1]);
     assert_eq!(coordinator.plan_change(&change).unwrap().steps.len(), 0);
+}
+
+#[test]
+fn only_a_fleet_file_that_may_be_newer_than_the_journal_drops_a_tail_number() {
+    let create_names = |holder: Option<u32>| {
+        let entries = BTreeMap::from_iter(holder.map(|aircraft| (aircraft, "N2A".parse().unwrap())));
+        TailNumbers::try_from(entries).unwrap()
+    };
+    let mut world = World::new(3, 6);
+    for (index, holder) in [Some(0), None, Some(1)].into_iter().enumerate() {
+        let mut change = create_apply(3, 0..6);
+        let Change::Apply { fleet, .. } = &mut change else { unreachable!() };
+        fleet.tail_numbers = create_names(holder);
+        world.submit_change(&index.to_string(), change).unwrap();
+    }
+    for (file_holder, expected) in [(0, Some(1)), (1, Some(1)), (2, None)] {
+        world.coordinator.compare_tail_numbers(&create_names(Some(file_holder)));
+        assert_eq!(world.coordinator.get_inventory().tail_numbers, Some(create_names(expected)), "{file_holder}");
+    }
 }
 
 #[test]

@@ -75,13 +75,14 @@ impl Gateway {
         }
         let inventory: Inventory = inventory_json.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default();
         let has_stored_tail_numbers = inventory.tail_numbers.is_some();
-        let mut tail_numbers = inventory.tail_numbers.unwrap_or_else(|| self.0.base_tail_numbers.clone());
+        let mut tail_numbers = inventory.tail_numbers.clone().unwrap_or_else(|| self.0.base_tail_numbers.clone());
         // The coordinator will store the same, and a request can arrive before that.
-        if let Some(service) = self.0.change_service.get()
-            && (view.find_value(CONFIRMED_CHANGES_KEY)?.is_none()
-                || !self.0.group.is_replicated() && inventory.file_tail_numbers != service.file_tail_numbers)
-        {
-            tail_numbers = tail_numbers.select_undisputed(&service.file_tail_numbers);
+        if let Some(file) = self.0.change_service.get().map(|service| &service.file_tail_numbers) {
+            if view.find_value(CONFIRMED_CHANGES_KEY)?.is_none() {
+                tail_numbers = tail_numbers.select_undisputed(file);
+            } else if !self.0.group.is_replicated() && inventory.file_tail_numbers != *file {
+                tail_numbers = tail_numbers.select_undisputed(&inventory.select_unreplaced(file));
+            }
         }
         let Inventory { retired_aircraft, unrecovered_aircraft, gateway_indexes, .. } = inventory;
         Ok(Arc::new(Roster {
