@@ -64,9 +64,9 @@ Not repeated: `quiet_cores`, record/test_machine_faults.py, the distant replicas
 ## A second series, with injected stalls and delays
 
 It covered system-tests/ without `quiet_cores` and `saturating`, integrations/, the short JSBSim comparison and the demo: 384 jobs, about 15 at a time on 12 cores.
-There were 2,431 runs, and 9 failed. The median job ran 5 times. The runs by commit: 4dc2dca1 (1,618), c59767f5 (603), e83de034 (210).
+There were 2,616 runs, and 9 failed. The median job ran 5 times. The runs by commit: 4dc2dca1 (1,618), c59767f5 (603), e83de034 (210), a5e4ff50 (185).
 
-A stall took all 12 cores at real-time priority. A delay stopped, with `ptrace`, threads of normal priority: in each run those of the test, of the supervisors or of the gateways, for a third of the time or more.
+A stall took all 12 cores at real-time priority. A delay stopped, with `ptrace`, threads of normal priority: in each run those of the test, of the supervisors or of the gateways, several times a second.
 Tests that use `strace`, the comparison and the demo got no delays. No stall of the disk was injected.
 
 | Injected | Runs | Failed |
@@ -76,16 +76,17 @@ Tests that use `strace`, the comparison and the demo got no delays. No stall of 
 | Stalls of 20 to 75 ms, one in 3 s | 355 | 0 |
 | Stalls of 20 to 50 ms, one in 3 s, and delays of 10 to 50 ms | 833 | 0 |
 | The same, but a quarter of the delays up to 160 ms (410 ms for supervisors) | 557 | 0 |
+| Those delays, and no stalls | 185 | 0 |
 
 | Test | Failed | Cause |
 |---|---|---|
 | promise_check/test_unrecorded_flight.py | 1 of 8 | Two corruptions assumed a flight without a safe state. Fixed, with the `api.events` failure above: [1200](../bugs/1200-events-stored-after-the-final-read.md). Then 20 of 20 passed. |
-| promise_check/test_recorded_flight.py | 1 of 5 | The same kind. Fixed: [1241](../bugs/1241-real-reset-excuses-a-corruption.md). |
+| promise_check/test_recorded_flight.py | 1 of 9 | The same kind. Fixed: [1241](../bugs/1241-real-reset-excuses-a-corruption.md). |
 | `test_run_performs_changes_and_faults_follow_their_processes` | 1 of 7 | Starved cores: 35% of the frames were missed, and the hosts suspended aircraft. |
 | `test_stalled_disk_violates_only_the_record[airframe]` | 1 of 6 | The hosts logged overload, and suspended aircraft. The test needs 0.8 of a core. |
 | `test_documented_rolling_restart_enters_no_safe_state` | 1 of 5 | A stall of 117 ms caused the safe state. |
 | `test_acknowledged_fault_stays_critical_across_a_restart_of_the_gateway` | 1 of 6 | A stall of 182 ms caused a safe state. The test's alert replaced that one just before the click. |
-| `test_cut_passes_two_dead_actuators[set-heading-1.2]` | 1 of 5 | A stall of 145 ms began a new epoch of the surface while the heading waited, and the heading was refused. |
+| `test_cut_passes_two_dead_actuators[set-heading-1.2]` | 1 of 9 | A stall of 145 ms began a new epoch of the surface while the heading waited, and the heading was refused. |
 | `compare_flights.py --short` | 1 of 8 | Stalls caused five safe states, and the altitudes differed by 4.3 m. |
 | `test_bug_607_every_setpoint_is_executed_after_a_stall` | 1 of 5 | A stall of 179 ms. See below. |
 
