@@ -9,7 +9,10 @@
 **Fix.** A rejected command with 64 signed successors counts as the next to be signed: the earlier boot had its answer, or would not have signed those. Its inquiry joins the queue of the answered ones.
 On real processes, the same cut then executed in 0.06 s (one run).
 
-**Limit and cost.** After 64 further commands of that actuator, a backlog that is still unanswered blocks it as before. If the last 64 inherited commands execute too, an old closure can be evicted, and its command stays `unknown`.
+**Limit and cost.** After 64 further commands of that actuator, a backlog that is still unanswered blocks it as before.
+
+**Regression, open.** An independent test showed that one inherited command which executes, and 64 new ones, evict the backlog's closures: 218 of 1,290 setpoints, or 562 releases, stayed `unknown` for good. No effect was repeated.
+Subtracting the inherited executable commands from the 64 signatures settled the releases and not the setpoints (one run), so it was not merged. The fix is kept, since a refused fuel cut is worse than an unknown outcome of an expired command.
 
 Marking those commands as answered is not enough: 64 new executions would then evict their closures, and they would stay `unknown` for good, as in [bug 139](139-closure-backlog-leaves-unknown.md).
 
