@@ -5,7 +5,7 @@ Four runs in a row had failed, each on other tests. This page lists the runs sin
 ## The order of the steps
 
 Busy cores stall the idle ones of a virtual machine, and a core that is saturated at real-time priority stalls every fsync. The workspace's tests simulate, and the examples build, between their flights.
-So those now run one at a time after the other real-time tests, and so does each test that is marked `saturating`. No test's limits, timing or workload changed.
+So those now run one at a time after the other real-time tests, and so does each test that is marked `saturating`. The other real-time tests run in five groups of four cores. No test's limits, timing or workload changed.
 
 ## Runs
 
@@ -15,6 +15,7 @@ So those now run one at a time after the other real-time tests, and so does each
 | ddf2f1c7 | a load average of 130 to 300 from other work | Five failures, below. It was stopped after 2,429 s, in the workspace's tests. |
 | fbb8a535 | idle | `test_memory_does_not_grow_with_the_commands` failed: bug [954](../bugs/954-controller-memory-grows-once.md), which is open. It was stopped during the system tests. |
 | 30927856 | idle | Complete in 2,141 s. Only `test_added_removed_and_reordered_hosts_move_only_what_they_must` failed: [955](../bugs/955-placement-read-before-an-exit.md). |
+| 4dc2dca1 | idle | Complete in 2,131 s. Only `statuses_build_no_queue_on_a_narrow_link` failed: [1300](../bugs/1300-jitter-allowance-hides-a-queue.md). |
 
 | Failure in ddf2f1c7 | Cause |
 |---|---|
