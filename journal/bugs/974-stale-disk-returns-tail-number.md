@@ -17,3 +17,5 @@ Cancelling changes and draining hosts in the same way would hit every restart wi
 All three need the inventory's revision on the hosts, and a gateway that resolves no tail number before they have answered. That is a new kind of step, and makes a fuel cut by name depend on TCP.
 
 **Tests.** `only_a_fleet_file_that_may_be_newer_than_the_journal_drops_a_tail_number`, `test_stale_disk_returns_no_tail_number` and `test_restart_keeps_the_applied_tail_numbers`.
+
+An independent test also found that a restart with the original file, after a restart with an edited one and its `apply`, drops that tail number until the next `apply`.

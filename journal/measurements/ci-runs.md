@@ -16,6 +16,7 @@ So those now run one at a time after the other real-time tests, and so does each
 | fbb8a535 | idle | `test_memory_does_not_grow_with_the_commands` failed: bug [954](../bugs/954-controller-memory-grows-once.md), which is open. It was stopped during the system tests. |
 | 30927856 | idle | Complete in 2,141 s. Only `test_added_removed_and_reordered_hosts_move_only_what_they_must` failed: [955](../bugs/955-placement-read-before-an-exit.md). |
 | 4dc2dca1 | idle | Complete in 2,131 s. Only `statuses_build_no_queue_on_a_narrow_link` failed: [1300](../bugs/1300-jitter-allowance-hides-a-queue.md). |
+| 373cc69c | other tests and a simulation, on up to all cores during the builds and about half later | Passed in 2,371 s. |
 
 | Failure in ddf2f1c7 | Cause |
 |---|---|
