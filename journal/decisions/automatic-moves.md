@@ -84,6 +84,6 @@ At 16 aircraft for each four-core machine **the moves made the fleet six to thir
 |---|---|
 | No moves while the median host is late | Rejected. It was 0.6 ms just before a collapse, and 0.2 to 0.8 ms in a run without moves. |
 | A limit on each target's CPU time | Not built: hosts don't report it. It is the right signal, since it follows the hardware. |
-| No moves off slow hosts above a mean of 160 processes | Chosen. It lies between the two measured densities, 112 and 224, and was not tuned. Larger machines lose the moves too. Each gateway counts only its own aircraft, so with several the limit is too high. |
+| No moves off slow hosts above a mean of 160 processes | Chosen. It lies between the two measured densities, 112 and 224, and was not tuned. Larger machines lose the moves too. Each gateway at first [counted only its own aircraft](../bugs/763-moves-of-several-gateways-overload-a-dense-fleet.md). |
 
 With three machines for each aircraft, the moves had not collapsed the fleet at this density. The limit applies there too, and its effect was not measured.

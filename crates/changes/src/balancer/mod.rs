@@ -14,7 +14,7 @@ use gerrow_record::{Process, ProcessSet};
 use self::lateness::LatenessTable;
 use crate::placement::{REDUNDANT_GROUPS, is_running, iter_processes, select_processes};
 use crate::records::{Move, MoveCause};
-use crate::{Coordinator, FleetView};
+use crate::{Coordinator, FleetView, Inventory};
 
 const SECOND_NS: i64 = 1_000_000_000;
 /// Half of the time between a lane's samples.
@@ -215,6 +215,11 @@ impl Balancer {
         candidates.sort_by(|first, second| second.0.total_cmp(&first.0));
         let loads = self.hosts.keys().map(|&index| coordinator.get_placement().usage.count_processes(index));
         let mean_load = loads.sum::<usize>() as f64 / self.hosts.len() as f64;
+        // The loads count only this gateway's aircraft, and the other gateways' are on the same hosts.
+        let Inventory { aircraft_count, retired_aircraft, .. } = coordinator.get_inventory();
+        let flying_count = (*aircraft_count as usize).saturating_sub(retired_aircraft.len());
+        let is_dense = mean_load * flying_count as f64 > MAX_MEAN_LOAD * iter_flying(coordinator).count() as f64;
+        candidates.retain(|(_, source, _)| !is_dense || self.hosts[source].condition == HostCondition::Dead);
         for (_, source, aircraft) in candidates {
             if self.open_targets.len() < MAX_OPEN_MOVES && !coordinator.is_changing(aircraft) {
                 self.request_move(coordinator, aircraft, source, mean_load);
@@ -230,7 +235,7 @@ impl Balancer {
             HostCondition::Dead => (movable, MoveCause::DeadHost),
             _ => (movable & get_frame_path(), MoveCause::Automatic),
         };
-        if cause == MoveCause::Automatic && (processes.is_empty() || mean_load > MAX_MEAN_LOAD) {
+        if cause == MoveCause::Automatic && processes.is_empty() {
             return;
         }
         // No host gets two parts of the frame path, or a discrete actuator together with a controller's copy of its log.

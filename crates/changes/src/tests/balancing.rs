@@ -5,7 +5,7 @@ use gerrow_record::{Process, ProcessSet};
 
 use super::world::World;
 use crate::placement::select_processes;
-use crate::{Balancer, FleetView};
+use crate::{Balancer, FleetView, Inventory};
 
 const HOST_COUNT: usize = 7;
 const TICK_COUNT: u64 = 30 * 50;
@@ -32,11 +32,12 @@ impl FleetView for SampledView<'_> {
 
 /// A round trip to host `slow_index` is 10 ms late. Host `dead_index` stops after 1 s.
 fn run_balancer(aircraft_count: u32, slow_index: Option<usize>, dead_index: Option<usize>) -> World {
+    run_world(World::new(aircraft_count, HOST_COUNT), slow_index, dead_index, select_rotating_probe)
+}
+
+fn select_rotating_probe(tick_index: u64, _aircraft: u32, lane_index: usize) -> (u64, Process) {
     let subjects = [Process::LANES, [Process::CARGO, Process::ENGINE, Process::FUEL]].concat();
-    let select_probe = |tick_index: u64, _, lane_index| {
-        (tick_index / 10, subjects[((tick_index / 10) as usize + lane_index) % subjects.len()])
-    };
-    run_world(World::new(aircraft_count, HOST_COUNT), slow_index, dead_index, select_probe)
+    (tick_index / 10, subjects[((tick_index / 10) as usize + lane_index) % subjects.len()])
 }
 
 /// `select_probe` maps a tick index, an aircraft and a lane index to the counter and the subject of that lane's sample.
@@ -100,6 +101,18 @@ fn dead_host_of_a_small_fleet_keeps_nothing() {
             let world = run_balancer(aircraft_count, None, Some(dead_index));
             assert!(!world.is_host_used(dead_index), "{aircraft_count} aircraft: loads {:?}", world.list_loads());
         }
+    }
+}
+
+#[test]
+fn aircraft_of_other_gateways_count_toward_the_density() {
+    for (aircraft_per_host, has_moves) in [(8, true), (16, false)] {
+        let mut world = World::new(4 * HOST_COUNT as u32, HOST_COUNT);
+        let aircraft_count = aircraft_per_host * HOST_COUNT as u32;
+        world.journal.inventory = Some(Inventory { aircraft_count, ..world.coordinator.export_inventory() });
+        world.restart_coordinator(0);
+        let fleet = run_world(world, Some(1), None, select_rotating_probe).coordinator.describe_fleet();
+        assert_eq!(fleet.moved_process_count > 0, has_moves, "{aircraft_per_host} aircraft for each host");
     }
 }
 
