@@ -80,5 +80,5 @@ replaced the third rule, and the physics no longer gets the backlog ([physics-de
 
 ## Exact rules and limits
 
-- **between it and other hosts.** authenticated UDP, every 10 ms and at once for a command or a fence; each output three times
+- **between it and other hosts.** authenticated UDP, every 10 ms and at once for a command or a fence; each output until it is acknowledged, at most three times
 - The aircraft is held until the first output. The output of frame N shows in the samples of frame N+1 or N+2, or up to two frames later across hosts. While the airframe's host is stalled or down, the physics stands still, commands wait, and the sensors repeat the last quantities for 2 s. A stall doesn't count toward the surface's timeout, unless a majority of the lanes has missed 5 frames too. Afterwards the surface takes up to 2.5 s of outputs that were on time, and the physics gets only the newest, unless its frame ended over 140 ms ago.

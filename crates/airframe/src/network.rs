@@ -5,11 +5,12 @@
 
 use std::net::SocketAddrV4;
 
+use arrayvec::ArrayVec;
 use gerrow_device_store::{ReplicaReply, ReplicaRequest};
 use gerrow_law::Values;
 use gerrow_law::discrete::{DiscreteReply, DiscreteRequest};
 use gerrow_law::driver::StorageHealth;
-use gerrow_law::surface::SurfaceReport;
+use gerrow_law::surface::{SurfaceReport, SurfacesActuation};
 use gerrow_physics::ClockReading;
 use gerrow_record::Process;
 use gerrow_runtime::{DatagramSocket, Endpoint};
@@ -27,6 +28,12 @@ const MAX_FRAGMENT_BYTES: usize = MAX_PACKED_BYTES - 32;
 /// A datagram counts only if it echoes one that its receiver sent within this time, so a recording can't be replayed.
 const MAX_ECHO_AGE_NS: i64 = 3_000_000_000;
 const KEEPALIVE_INTERVAL_NS: i64 = 500_000_000;
+
+/// An output is sent in each tick until it is acknowledged, at most this often. With a lane down the surface needs both
+/// others, so at 1% loss one datagram would miss 20,000 frames in a million, two 200, and three 2.
+const MAX_OUTPUT_SEND_COUNT: usize = 3;
+/// One tick's datagrams with the outputs of about 500 lanes.
+const MAX_ACKNOWLEDGED_COUNT: usize = 16;
 
 /// The key of a pair of hosts, or of one discrete actuator and its device.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -76,6 +83,9 @@ pub(crate) enum Item {
     Fragment(Fragment),
     Request(DiscreteRequest),
     Reply(DiscreteReply),
+    /// The `sent_ns` of accepted datagrams that had outputs. It is the last item of its datagram, since an earlier release
+    /// stops decoding at it.
+    Acknowledgement(ArrayVec<i64, MAX_ACKNOWLEDGED_COUNT>),
 }
 
 /// A part of an encoded item. IP's own fragments would do, but many networks drop them.
@@ -122,6 +132,15 @@ pub(crate) fn open_datagram<'a>(
     (blake3::keyed_hash(&find_key(header)?.0, body) == *hash).then(|| (header, std::iter::from_fn(decode_item)))
 }
 
+struct UnacknowledgedOutput {
+    aircraft: u32,
+    lane: usize,
+    /// Its deadline is on this host's clock.
+    output: SurfacesActuation,
+    /// The `sent_ns` of each datagram that had it. The last is `None` while it is queued.
+    send_times_ns: ArrayVec<Option<i64>, MAX_OUTPUT_SEND_COUNT>,
+}
+
 /// A device process's connection to that of another host.
 pub(crate) struct HostConnection {
     own_index: usize,
@@ -137,6 +156,10 @@ pub(crate) struct HostConnection {
     items: Vec<u8>,
     /// The ID of the item whose fragments are arriving, and its bytes so far.
     partial_item: (u64, Vec<u8>),
+    /// Oldest first.
+    unacknowledged_outputs: Vec<UnacknowledgedOutput>,
+    /// For the next [`Item::Acknowledgement`], oldest first.
+    accepted_times_ns: ArrayVec<i64, MAX_ACKNOWLEDGED_COUNT>,
     /// Whether the queued items must not wait for the peer's tick.
     pub is_urgent: bool,
 }
@@ -154,13 +177,15 @@ impl HostConnection {
             reading: None,
             items: Vec::new(),
             partial_item: (0, Vec::new()),
+            unacknowledged_outputs: Vec::new(),
+            accepted_times_ns: ArrayVec::new(),
             is_urgent: false,
         }
     }
 
     /// Returns a time for the peer's [`Self::decode_time_ns`] that is not after `local_ns`. The item that carries it must
     /// be flushed before the next datagram is accepted, which may be from another boot of the peer.
-    pub fn encode_time_ns(&self, local_ns: i64) -> i64 {
+    fn encode_time_ns(&self, local_ns: i64) -> i64 {
         self.reading.map_or(i64::MIN, |reading| reading.convert_time_ns(local_ns))
     }
 
@@ -183,9 +208,67 @@ impl HostConnection {
         }
     }
 
-    /// Returns `item`, or the item that it completes if it is a fragment. Accepted datagrams are in order.
-    pub fn reassemble_item(&mut self, item: Item) -> Option<Item> {
-        let Item::Fragment(Fragment { id, offset, is_last, bytes }) = item else { return Some(item) };
+    /// The deadline of `message` is on this host's clock. An output is kept for [`Self::repeat_outputs`].
+    pub fn queue_lane_message(
+        &mut self,
+        socket: &DatagramSocket,
+        now_ns: i64,
+        (aircraft, lane): (u32, usize),
+        message: LaneMessage,
+    ) {
+        self.queue_lane_item(socket, now_ns, (aircraft, lane), message.clone());
+        if let LaneMessage::Output(output) = message {
+            let send_times_ns = ArrayVec::from_iter([None]);
+            self.unacknowledged_outputs.push(UnacknowledgedOutput { aircraft, lane, output, send_times_ns });
+        }
+    }
+
+    /// Queues the outputs that the peer has not acknowledged. Call it once in each tick, before the tick's new outputs.
+    pub fn repeat_outputs(&mut self, socket: &DatagramSocket, now_ns: i64) {
+        for index in 0..self.unacknowledged_outputs.len() {
+            let UnacknowledgedOutput { aircraft, lane, ref output, .. } = self.unacknowledged_outputs[index];
+            self.queue_lane_item(socket, now_ns, (aircraft, lane), LaneMessage::Output(output.clone()));
+            self.unacknowledged_outputs[index].send_times_ns.push(None);
+        }
+        self.unacknowledged_outputs.retain(|output| !output.send_times_ns.is_full());
+    }
+
+    fn queue_lane_item(
+        &mut self,
+        socket: &DatagramSocket,
+        now_ns: i64,
+        (aircraft, lane): (u32, usize),
+        message: LaneMessage,
+    ) {
+        let message = message.convert_deadline(|deadline_ns| self.encode_time_ns(deadline_ns));
+        self.queue_item(socket, now_ns, aircraft, &Item::Lane { lane: lane as u8, message });
+    }
+
+    /// Takes an item of the last accepted datagram. Returns the item for its aircraft, if there is one.
+    pub fn receive_item(&mut self, item: Item) -> Option<Item> {
+        match item {
+            Item::Fragment(fragment) => return self.reassemble_item(fragment),
+            Item::Acknowledgement(times_ns) => {
+                let is_acknowledged = |time_ns: &i64| times_ns.contains(time_ns);
+                self.unacknowledged_outputs
+                    .retain(|output| !output.send_times_ns.iter().flatten().any(is_acknowledged));
+                return None;
+            }
+            Item::Lane { message: LaneMessage::Output(_), .. }
+                if self.accepted_times_ns.last().copied() != self.get_echo_ns() =>
+            {
+                if self.accepted_times_ns.is_full() {
+                    self.accepted_times_ns.remove(0);
+                }
+                self.accepted_times_ns.extend(self.get_echo_ns());
+            }
+            _ => {}
+        }
+        Some(item)
+    }
+
+    /// Returns the item that the fragment completes. Accepted datagrams are in order.
+    fn reassemble_item(&mut self, Fragment { id, offset, is_last, bytes }: Fragment) -> Option<Item> {
         if offset == 0 {
             self.partial_item = (id, Vec::new());
         }
@@ -202,6 +285,11 @@ impl HostConnection {
     pub fn flush_items(&mut self, socket: &DatagramSocket, now_ns: i64) {
         let is_idle =
             self.sent_ns.is_none_or(|sent_ns| now_ns + self.clock_offset_ns - sent_ns > KEEPALIVE_INTERVAL_NS);
+        // An acknowledgement causes no datagram of its own, which would cost as much as it saves.
+        if !self.items.is_empty() && !self.accepted_times_ns.is_empty() {
+            let acknowledgement = Item::Acknowledgement(self.accepted_times_ns.take());
+            self.queue_item(socket, now_ns, 0, &acknowledgement);
+        }
         if is_idle || !self.items.is_empty() {
             self.send_items(socket, now_ns, self.get_echo_ns(), self.items.len());
         }
@@ -239,6 +327,11 @@ impl HostConnection {
     fn send_items(&mut self, socket: &DatagramSocket, now_ns: i64, echo_ns: Option<i64>, byte_count: usize) {
         let sent_ns = (now_ns + self.clock_offset_ns).max(self.sent_ns.map_or(0, |sent_ns| sent_ns + 1));
         self.sent_ns = Some(sent_ns);
+        if byte_count > 0 {
+            let last_times_ns =
+                self.unacknowledged_outputs.iter_mut().flat_map(|output| output.send_times_ns.last_mut());
+            last_times_ns.for_each(|time_ns| _ = time_ns.get_or_insert(sent_ns));
+        }
         let header = Header::Host { host_index: self.own_index, sent_ns, echo_ns };
         // A failed send is a lost datagram, which the next frame's items replace.
         let _ = socket.send_to(
@@ -254,6 +347,7 @@ mod tests {
 
     use super::*;
     use crate::checkpoint::tests::create_snapshot;
+    use crate::link::tests::create_output;
 
     struct Peer {
         socket: DatagramSocket,
@@ -287,6 +381,27 @@ mod tests {
                 return None;
             };
             self.connection.accept_datagram(&self.socket, now_ns, sent_ns, echo_ns).then(|| items.count())
+        }
+
+        /// Repeats the unacknowledged outputs and sends those of `frames`, as one tick does.
+        fn send_outputs(&mut self, frames: std::ops::Range<u64>) {
+            self.connection.repeat_outputs(&self.socket, 0);
+            for frame in frames {
+                self.connection.queue_lane_message(&self.socket, 0, (0, 0), LaneMessage::Output(create_output(frame)));
+            }
+            self.send_items(0, 1);
+        }
+
+        /// Accepts the next datagram, and returns the frames of its outputs.
+        fn receive_outputs(&mut self) -> Vec<u64> {
+            let datagram = self.receive_datagram();
+            assert!(datagram.len() <= 1452 && self.accept_datagram(0, &datagram).is_some());
+            let (_, items) = open_datagram(&datagram, &|_| Some(self.connection.key)).unwrap();
+            let get_frame = |(_, item)| match self.connection.receive_item(item)? {
+                Item::Lane { message: LaneMessage::Output(output), .. } => Some(output.summary.frame.0),
+                _ => None,
+            };
+            items.filter_map(get_frame).collect()
         }
 
         fn restart_connection(&mut self) {
@@ -340,7 +455,7 @@ mod tests {
                 let (_, items) = open_datagram(&datagram, &|_| Some(sender.connection.key)).unwrap();
                 for (_, item) in items.filter(|_| lost_index != Some(index)) {
                     if let Some(Item::ReplicaRequest(ReplicaRequest::Write { snapshot, .. }, _)) =
-                        receiver.connection.reassemble_item(item)
+                        receiver.connection.receive_item(item)
                     {
                         received_number = Some(snapshot.version.number);
                     }
@@ -348,6 +463,43 @@ mod tests {
             }
             assert_eq!(received_number, expected);
         }
+    }
+
+    #[test]
+    fn f3_output_is_sent_three_times_to_a_peer_that_acknowledges_nothing() {
+        let [mut sender, mut receiver] = connect_peers();
+        for (frames, expected) in [(1..2, &[1][..]), (2..3, &[1, 2]), (0..0, &[1, 2]), (0..0, &[2]), (0..0, &[])] {
+            sender.send_outputs(frames);
+            assert_eq!(receiver.receive_outputs(), expected);
+        }
+    }
+
+    #[test]
+    fn f3_only_the_outputs_of_a_lost_datagram_are_repeated() {
+        for (lost_index, expected) in [(0, &[1, 2][..]), (1, &[3, 4]), (2, &[5]), (3, &[])] {
+            let [mut sender, mut receiver] = connect_peers();
+            // Two outputs of the largest size fill a datagram.
+            sender.send_outputs(1..6);
+            for index in 0..3 {
+                if index == lost_index { _ = receiver.receive_datagram() } else { _ = receiver.receive_outputs() }
+            }
+            receiver.send_items(0, 1);
+            sender.receive_outputs();
+            sender.send_outputs(0..0);
+            assert_eq!(receiver.receive_outputs(), expected);
+        }
+    }
+
+    #[test]
+    fn late_acknowledgement_of_the_first_datagram_ends_the_repetitions() {
+        let [mut sender, mut receiver] = connect_peers();
+        sender.send_outputs(1..2);
+        assert_eq!(receiver.receive_outputs(), [1]);
+        receiver.send_items(0, 1);
+        sender.send_outputs(0..0);
+        sender.receive_outputs();
+        sender.send_outputs(0..0);
+        assert_eq!([(); 2].map(|()| receiver.receive_outputs()), [vec![1], vec![]]);
     }
 
     #[test]

@@ -27,9 +27,6 @@ use crate::{Airframe, AirframeAction, AirframeConfig, AnyPhysics, LaneMessage, c
 /// The parts of a report whose change wakes the lanes' hosts: the epoch, the tokens and what is durable.
 type ReportNews = (Epoch, [Option<u64>; MAX_LANE_COUNT], Sequence, Option<ChainRecordId>);
 
-/// An output goes to the airframe's host in this many consecutive ticks. With a lane down the surface needs both others,
-/// so at 1% loss one datagram would miss 20,000 frames in a million, two 200, and three 2.
-const OUTPUT_SEND_COUNT: u8 = 3;
 /// The disk is failing once no write has succeeded for this long since one was queued. That covers errors and stalls.
 const WRITE_TIMEOUT_NS: i64 = 5_000_000_000;
 
@@ -39,8 +36,6 @@ struct LaneDevice {
     lane: usize,
     request_version: u64,
     news: LaneNews,
-    /// The outputs to send again, each with the number of its sends so far.
-    sent_outputs: Vec<(LaneMessage, u8)>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "the largest variant is the one that each frame uses")]
@@ -244,11 +239,6 @@ impl ServedAircraft {
     /// Judges a lane's outputs, and passes the timely ones and its request on.
     fn serve_lane(&mut self, index: usize, io: &mut ProcessIo) {
         let lane = self.lane_devices[index].lane;
-        self.lane_devices[index].sent_outputs.retain_mut(|(output, send_count)| {
-            io.queue_lane_message(self.airframe_host, self.number, lane, output.clone());
-            *send_count += 1;
-            *send_count < OUTPUT_SEND_COUNT
-        });
         while let Some(arrival) = self.link.take_arrival(lane) {
             let (time_ns, event) = match arrival {
                 Arrival::Overrun { event_count, next_arrival_ns } => (next_arrival_ns, Event::Gap { event_count }),
@@ -272,13 +262,10 @@ impl ServedAircraft {
         match &mut self.state {
             AirframeState::Local(airframe, _) => airframe.queue_lane_message(device.lane, message),
             AirframeState::Remote(_) => {
-                io.queue_lane_message(self.airframe_host, self.number, device.lane, message.clone());
                 if device.news.observe_message(&message) {
                     io.mark_urgent(&[self.airframe_host]);
                 }
-                if matches!(message, LaneMessage::Output(_)) {
-                    device.sent_outputs.push((message, 1));
-                }
+                io.queue_lane_message(self.airframe_host, self.number, device.lane, message);
             }
         }
     }

@@ -11,12 +11,16 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Recorder;
 use gerrow_runtime::{DatagramSocket, bind_socket, watchdog};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt::{set_socket_recv_buffer_size, socket_recv_buffer_size};
 
 use super::config::DeviceProcessConfig;
 use super::server::PhysicsServer;
 use crate::checkpoint::CheckpointWriter;
 use crate::network::{DeviceKey, Header, HostConnection, Item, encode_item, seal_datagram, send_wakeup};
 use crate::{AirframeAction, LaneMessage};
+
+/// 2.5 s of three lanes' outputs with the reference law, each sent three times.
+const RECEIVE_BYTES_PER_AIRFRAME: usize = 112 << 10;
 
 pub(super) struct ProcessIo {
     pub config: DeviceProcessConfig,
@@ -55,7 +59,20 @@ impl ProcessIo {
             now_ns: read_monotonic_ns(),
         };
         io.connect_physics(setup)?;
+        io.grow_receive_buffer()?;
         Ok(io)
+    }
+
+    /// Lets `host_socket` hold the outputs that arrive during a stall. The kernel caps it at `net.core.rmem_max`.
+    pub fn grow_receive_buffer(&self) -> std::io::Result<()> {
+        let DeviceProcessConfig { aircraft, host_index, .. } = &self.config;
+        let airframe_count = aircraft.values().filter(|placement| placement.airframe_host == *host_index).count();
+        let byte_count = airframe_count * RECEIVE_BYTES_PER_AIRFRAME;
+        // The kernel doubles the value that is set, for its own overhead, and reports the result.
+        if 2 * byte_count > socket_recv_buffer_size(&*self.host_socket)? {
+            set_socket_recv_buffer_size(&*self.host_socket, byte_count)?;
+        }
+        Ok(())
     }
 
     /// Does nothing unless this host has got its first airframe, and the physics is external.
@@ -119,8 +136,11 @@ impl ProcessIo {
 
     pub fn queue_lane_message(&mut self, host_index: usize, aircraft: u32, lane: usize, message: LaneMessage) {
         let Some(connection) = self.connections.get_mut(&host_index) else { return };
-        let message = message.convert_deadline(|deadline_ns| connection.encode_time_ns(deadline_ns));
-        connection.queue_item(&self.host_socket, self.now_ns, aircraft, &Item::Lane { lane: lane as u8, message });
+        connection.queue_lane_message(&self.host_socket, self.now_ns, (aircraft, lane), message);
+    }
+
+    pub fn repeat_outputs(&mut self) {
+        self.connections.values_mut().for_each(|connection| connection.repeat_outputs(&self.host_socket, self.now_ns));
     }
 
     /// Has the next flush wake these hosts.
@@ -149,5 +169,47 @@ impl ProcessIo {
             let datagram = seal_datagram(&key, header, &items);
             let _ = self.actuator_socket.send_to(&datagram, address);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, SocketAddrV4};
+
+    use gerrow_record::Topology;
+    use gerrow_runtime::recorder::Ring;
+    use gerrow_runtime::{Endpoint, SharedMemory};
+
+    use super::*;
+    use crate::{AircraftPlacement, PeerHost};
+
+    #[test]
+    fn receive_buffer_holds_a_stall_of_all_airframes_up_to_the_kernels_limit() {
+        const AIRFRAME_COUNT: usize = 32;
+        let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
+        let endpoint = Endpoint { prompt: address, background: address };
+        let placement = AircraftPlacement {
+            version: 0,
+            topology: Topology::THREE_LANES,
+            airframe_host: 0,
+            hosts: BTreeMap::new(),
+            replicas: Default::default(),
+            leaving_replicas: None,
+            data_directory: Default::default(),
+        };
+        let config = DeviceProcessConfig {
+            seed: 0,
+            fleet_id: None,
+            external: None,
+            host_index: 0,
+            peers: [(0, PeerHost { endpoint, key: DeviceKey::derive_from(b"secret") })].into(),
+            aircraft: (0..AIRFRAME_COUNT as u32).map(|aircraft| (aircraft, placement.clone())).collect(),
+        };
+        let setup = PhysicsSetup::from_law(gerrow_law::create_reference_law().as_ref());
+        let ring = Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1)).unwrap());
+        let io = ProcessIo::new(&config, &setup, Recorder::new(ring, Process::AIRFRAME)).unwrap();
+        let max_bytes: usize = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap().trim().parse().unwrap();
+        let expected_bytes = 2 * max_bytes.min(AIRFRAME_COUNT * RECEIVE_BYTES_PER_AIRFRAME);
+        assert_eq!(socket_recv_buffer_size(&*io.host_socket), Ok(expected_bytes));
     }
 }

@@ -81,6 +81,7 @@ impl DeviceProcess {
                 (last_tick_ns, next_tick_ns) = (self.io.now_ns, (self.io.now_ns / TICK_NS + 1) * TICK_NS);
                 self.io.physics_server.iter_mut().for_each(PhysicsServer::probe_version);
                 self.receive_host_items();
+                self.io.repeat_outputs();
                 for aircraft in self.aircraft.values_mut() {
                     aircraft.handle_tick(&mut self.io);
                 }
@@ -121,7 +122,7 @@ impl DeviceProcess {
                 }
             }
         }
-        Ok(())
+        Ok(io.grow_receive_buffer()?)
     }
 
     fn receive_host_items(&mut self) {
@@ -135,8 +136,7 @@ impl DeviceProcess {
                 && connection.accept_datagram(&io.host_socket, io.now_ns, sent_ns, echo_ns)
             {
                 for (number, item) in items {
-                    let item =
-                        io.connections.get_mut(&host_index).and_then(|connection| connection.reassemble_item(item));
+                    let item = io.connections.get_mut(&host_index).and_then(|connection| connection.receive_item(item));
                     if let Some((aircraft, item)) = self.aircraft.get_mut(&number).zip(item) {
                         aircraft.handle_item(host_index, item, io);
                     }
