@@ -293,11 +293,15 @@ impl Manifest {
 
     /// Returns the first intact copy, with the error of the other if that is damaged. Version 1 has only one.
     pub(crate) fn read_copies(directory: &Path) -> Result<(Self, Option<RecordError>), RecordError> {
-        let copies = get_manifest_paths(directory).map(|path| {
-            let text = fs::read_to_string(&path).map_err(RecordError::from_io(&path))?;
-            Self::parse_json(&text).map_err(|reason| RecordError::from_reason(&path, reason))
-        });
-        match copies {
+        let paths = get_manifest_paths(directory);
+        let [first, second] = paths.each_ref().map(|path| fs::read_to_string(path).map_err(RecordError::from_io(path)));
+        let parse_copy = |text: Result<String, _>, path| {
+            Self::parse_json(&text?).map_err(|reason| RecordError::from_reason(path, reason))
+        };
+        if first.as_ref().is_ok_and(|text| second.as_ref().is_ok_and(|other| text == other)) {
+            return Ok((parse_copy(first, &paths[0])?, None));
+        }
+        match [parse_copy(first, &paths[0]), parse_copy(second, &paths[1])] {
             [Ok(manifest), _] if manifest.version == 1 => Ok((manifest, None)),
             [Ok(manifest), other] | [other, Ok(manifest)] => Ok((manifest, other.err())),
             [Err(error), Err(_)] => Err(error),

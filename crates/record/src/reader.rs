@@ -84,17 +84,24 @@ impl Record {
     /// Returns the files that a writer made in `directory`, relative to it: the manifests, and the series of one
     /// aircraft or of all.
     pub fn list_files(directory: &Path, aircraft: Option<u32>) -> Result<Vec<PathBuf>, RecordError> {
-        let root = Path::new("");
-        let mut paths: Vec<_> =
-            get_manifest_paths(root).into_iter().filter(|path| directory.join(path).exists()).collect();
-        let numbers = list_recorded_aircraft(directory)?;
-        for number in numbers.into_iter().filter(|&number| aircraft.is_none_or(|only| only == number)) {
-            for file in SeriesFile::ALL {
-                let segments = SeriesDirectory::new(directory, number).list_files(file)?;
-                paths.extend(
-                    segments.into_iter().map(|segment| SeriesDirectory::new(root, number).get_path(file, segment)),
-                );
-            }
+        let mut paths = Self::list_manifest_files(directory);
+        for number in aircraft.map_or_else(|| list_recorded_aircraft(directory), |only| Ok(vec![only]))? {
+            paths.extend(Self::list_series_files(directory, number)?);
+        }
+        Ok(paths)
+    }
+
+    /// Returns the manifests in `directory`, relative to it.
+    pub fn list_manifest_files(directory: &Path) -> Vec<PathBuf> {
+        get_manifest_paths(Path::new("")).into_iter().filter(|path| directory.join(path).exists()).collect()
+    }
+
+    /// Returns the files of the series of `aircraft` in `directory`, relative to it.
+    pub fn list_series_files(directory: &Path, aircraft: u32) -> Result<Vec<PathBuf>, RecordError> {
+        let (mut paths, relative_series) = (Vec::new(), SeriesDirectory::new(Path::new(""), aircraft));
+        for file in SeriesFile::ALL {
+            let numbers = SeriesDirectory::new(directory, aircraft).list_files(file)?;
+            paths.extend(numbers.into_iter().map(|number| relative_series.get_path(file, number)));
         }
         Ok(paths)
     }

@@ -2,6 +2,7 @@
 //!
 //! The caller sends a MAC and the request. The server sends [`KEEPALIVE`] each second while it works, so a call may take
 //! any time and a dead host is still noticed. Then come [`REPLY`], a MAC that also covers the request's, and the reply.
+//! A reply is compressed, since one host sends its manifest or the report to every other.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddrV4, TcpListener, TcpStream};
@@ -18,7 +19,8 @@ const KEEPALIVE: u8 = 0;
 const REPLY: u8 = 1;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_REQUEST_BYTES: u64 = 1 << 16;
+const MAX_REQUEST_BYTES: u64 = 1 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Copy)]
 pub struct RpcKey(pub [u8; 32]);
@@ -60,7 +62,8 @@ impl RpcKey {
         let mut reader = BufReader::new(stream);
         reader.skip_until(REPLY)?;
         let (_, reply): (_, Result<Vec<u8>, String>) = self.read_message(reader, Some(request_mac))?;
-        Ok(postcard::from_bytes(&reply.map_err(|error| anyhow!(error))?)?)
+        let compressed = reply.map_err(|error| anyhow!(error))?;
+        Ok(postcard::from_bytes(&zstd::decode_all(compressed.as_slice())?)?)
     }
 
     /// Answers each call with the postcard encoding that `handle_request` returns. It never returns.
@@ -85,8 +88,9 @@ impl RpcKey {
         let mut stream = &set_timeouts(stream)?;
         let (request_mac, request) = self.read_message(stream.take(MAX_REQUEST_BYTES), None)?;
         let (sender, replies) = mpsc::channel();
+        let compute_reply = || anyhow::Ok(zstd::bulk::compress(&handle_request(request)?, COMPRESSION_LEVEL)?);
         thread::scope(|scope| {
-            scope.spawn(move || sender.send(handle_request(request).map_err(|error| format!("{error:#}"))));
+            scope.spawn(move || sender.send(compute_reply().map_err(|error| format!("{error:#}"))));
             let reply = loop {
                 match replies.recv_timeout(KEEPALIVE_INTERVAL) {
                     Err(RecvTimeoutError::Timeout) => stream.write_all(&[KEEPALIVE])?,
