@@ -58,13 +58,17 @@ impl<N: HarnessNode> World<N> {
         environment: &mut impl Environment,
     ) {
         let (now_ns, mut outbox) = (self.now_ns, mem::take(&mut self.get_instance_mut(process).outbox));
-        for action in outbox.actions.drain(indexes) {
+        let indexes = (indexes.start_bound().cloned(), indexes.end_bound().cloned());
+        // An action has several hundred bytes, and most are sends. So only the others are moved.
+        for action in &mut outbox.actions[indexes] {
+            if let Action::Send { receiver, class, ref datagram } = *action {
+                let bytes = &outbox.bytes[datagram.clone()];
+                self.transmit_datagram(Datagram { sender: process, receiver, class, bytes }, environment);
+                continue;
+            }
             let instance = &mut self.instances[process.get_index()];
-            match action {
-                Action::Send { receiver, class, datagram } => {
-                    let bytes = &outbox.bytes[datagram];
-                    self.transmit_datagram(Datagram { sender: process, receiver, class, bytes }, environment);
-                }
+            match mem::replace(action, Action::SyncLog { id: 0 }) {
+                Action::Send { .. } => unreachable!("a send is performed in place"),
                 Action::Record(event) => self.record_event(process, event, environment),
                 Action::Actuate(Actuation::Surfaces(actuation)) => self.send_actuation(process, actuation, environment),
                 Action::Actuate(Actuation::SurfaceRequest(request)) => {
@@ -84,6 +88,7 @@ impl<N: HarnessNode> World<N> {
                 Action::Journal(_) | Action::JournalChain(_) => unreachable!("the gateway's core takes its writes"),
             }
         }
+        outbox.actions.drain(indexes);
         if outbox.actions.is_empty() {
             outbox.clear();
         }

@@ -3,7 +3,6 @@
 //! Each process knows when it wakes next, so the next step is a minimum over 16 numbers, with no global queue.
 
 use std::hash::{Hash, Hasher};
-use std::mem;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use gerrow_law::Law;
 use gerrow_physics::{PhysicsSetup, SignalError};
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
-use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
+use gerrow_record::{CommandId, Event, Frame, Process, Role, TimedEvent, Topology};
 use gerrow_uplink::{CommandRecord, JournalId, Uplink};
 
 use crate::client::RequestId;
@@ -45,9 +44,10 @@ pub struct World<N> {
     /// Frame time minus virtual time, as of the last output.
     frame_offset_ns: i64,
     pub(super) instances: Vec<Instance<N>>,
-    /// [`Instance::get_wake_ns`] of each instance that is not in `rescheduled`.
-    wake_times_ns: [Option<i64>; Process::PEER_COUNT],
-    rescheduled: ProcessSet,
+    /// [`Instance::get_wake_ns`] of each instance that is not in `rescheduled`, or `i64::MAX` for `None`.
+    wake_times_ns: [i64; Process::PEER_COUNT],
+    /// Bit N stands for the process with index N.
+    rescheduled: u32,
     pub devices: Devices,
     /// The core of the running gateway.
     pub(super) leader: Option<Rc<Leader<RequestId>>>,
@@ -68,8 +68,8 @@ impl<N: HarnessNode> World<N> {
             now_ns: 0,
             frame_offset_ns: config.epoch_ns,
             instances: config.keys.iter().map(|_| Instance::new()).collect(),
-            wake_times_ns: [None; Process::PEER_COUNT],
-            rescheduled: ProcessSet::default(),
+            wake_times_ns: [i64::MAX; Process::PEER_COUNT],
+            rescheduled: 0,
             devices,
             leader: None,
             epoch: None,
@@ -113,7 +113,7 @@ impl<N: HarnessNode> World<N> {
     }
 
     pub fn get_instance_mut(&mut self, process: Process) -> &mut Instance<N> {
-        self.rescheduled = self.rescheduled | process;
+        self.rescheduled |= 1 << process.get_index();
         &mut self.instances[process.get_index()]
     }
 
@@ -124,19 +124,21 @@ impl<N: HarnessNode> World<N> {
 
     /// Returns the next step with its time, which may have passed.
     pub fn find_next_step(&mut self) -> Option<(i64, Step)> {
-        let rescheduled = mem::take(&mut self.rescheduled);
-        let mut next = self.devices.in_flight.front().map(|&(arrival_ns, _)| (arrival_ns, Step::DeviceMessage));
-        for (process, (instance, wake_ns)) in
-            self.get_topology().iter_peers().zip(self.instances.iter().zip(&mut self.wake_times_ns))
-        {
-            if rescheduled.has_any(process) {
-                *wake_ns = instance.get_wake_ns();
-            }
-            if let Some(wake_ns) = wake_ns.filter(|&wake_ns| next.is_none_or(|(next_ns, _)| wake_ns < next_ns)) {
-                next = Some((wake_ns, Step::Wakeup(process)));
+        while self.rescheduled != 0 {
+            let index = self.rescheduled.trailing_zeros() as usize;
+            self.rescheduled &= self.rescheduled - 1;
+            let wake_ns = self.instances[index].get_wake_ns();
+            self.wake_times_ns[index] = wake_ns.map_or(i64::MAX, |wake_ns| wake_ns.min(i64::MAX - 1));
+        }
+        let wake_ns = self.wake_times_ns.iter().copied().fold(i64::MAX, i64::min);
+        match self.devices.in_flight.front() {
+            Some(&(arrival_ns, _)) if arrival_ns <= wake_ns => Some((arrival_ns, Step::DeviceMessage)),
+            _ if wake_ns == i64::MAX => None,
+            _ => {
+                let index = self.wake_times_ns.iter().position(|&time_ns| time_ns == wake_ns)?;
+                Some((wake_ns, Step::Wakeup(Process::from_index(index)?)))
             }
         }
-        next
     }
 
     /// Does nothing if `time_ns` has passed.

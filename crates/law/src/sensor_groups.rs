@@ -3,7 +3,7 @@
 //! The required fields decide which samples are usable, and the law runs only if one is. Each optional group is then
 //! selected among those samples. Its presence is voted too, so one faulty sensor neither invents a value nor hides one.
 
-use crate::disagreement::create_mask;
+use crate::disagreement::{Candidates, create_mask};
 use crate::selection::{SELECTION_VERSION, Selector};
 use crate::{Field, Numbers, RuleList, Samples, SensorFlags};
 
@@ -19,14 +19,24 @@ impl Group {
         self.field_mask >> field_index & 1 == 1
     }
 
-    /// Returns the group's part of `sample`, if that is within its ranges.
-    fn find_valid_numbers(&self, sample: &[f64]) -> Option<Numbers> {
-        let mut numbers = Numbers::new();
-        let members = sample.iter().enumerate().filter(|&(index, _)| self.has_field(index));
-        for (field, (_, &number)) in self.fields.iter().zip(members) {
-            numbers.push(field.contains_number(number).then_some(number)?);
+    /// Returns the group's part of each sample in `sensor_mask`, if that is within its ranges. `parts` is their storage.
+    fn find_valid_numbers<'a>(
+        &self,
+        samples: &[Numbers; 3],
+        sensor_mask: u8,
+        parts: &'a mut [Numbers; 3],
+    ) -> Candidates<'a> {
+        let mut valid = [None; 3];
+        for (index, part) in parts.iter_mut().enumerate().filter(|&(index, _)| sensor_mask >> index & 1 == 1) {
+            part.clear();
+            let members = samples[index].iter().enumerate().filter(|&(field_index, _)| self.has_field(field_index));
+            let is_valid = self.fields.iter().zip(members).all(|(field, (_, &number))| {
+                part.push(number);
+                field.contains_number(number)
+            });
+            valid[index] = is_valid.then_some(part.as_slice());
         }
-        Some(numbers)
+        valid
     }
 }
 
@@ -71,22 +81,22 @@ impl SensorGroups {
         version: u32,
     ) -> Option<(Numbers, SensorFlags)> {
         let word_count = self.fields.count_words();
-        let decoded = samples.each_ref().map(|sample| {
-            sample.as_deref().filter(|words| words.len() == word_count).map(|words| self.fields.decode_words(words))
-        });
-        let find_valid = |group: &Group, sensor_mask: u8| {
-            [0, 1, 2].map(|index| {
-                group.find_valid_numbers(decoded[index].as_ref().filter(|_| sensor_mask >> index & 1 == 1)?)
-            })
-        };
+        // These are filled in place, since `array::map` copies each element several times.
+        let mut decoded = [Numbers::new(), Numbers::new(), Numbers::new()];
+        let (mut parts, mut decoded_mask) = ([Numbers::new(), Numbers::new(), Numbers::new()], 0);
+        for (index, sample) in samples.iter().enumerate() {
+            if let Some(words) = sample.as_deref().filter(|words| words.len() == word_count) {
+                decoded[index] = self.fields.decode_words(words);
+                decoded_mask |= 1 << index;
+            }
+        }
         let mut selection = Numbers::from_elem(f64::NAN, self.fields.len());
         let mut add_numbers = |group: &Group, numbers: &[f64]| {
             let slots = selection.iter_mut().enumerate().filter(|&(index, _)| group.has_field(index));
             slots.zip(numbers).for_each(|((_, slot), &number)| *slot = number);
         };
 
-        let valid = find_valid(&self.required, 0b111);
-        let valid = valid.each_ref().map(Option::as_deref);
+        let valid = self.required.find_valid_numbers(&decoded, decoded_mask, &mut parts);
         let (numbers, mut flags) = state.required.select_numbers(&self.required.fields, valid, version)?;
         add_numbers(&self.required, &numbers);
         let valid_mask = create_mask(&valid, |_| true);
@@ -95,9 +105,8 @@ impl SensorGroups {
 
         let usable_mask = valid_mask & !flags.frozen;
         for (group, selector) in self.optional.iter().zip(&mut state.optional) {
-            let valid = find_valid(group, usable_mask);
-            let (numbers, group_flags) =
-                selector.select_optional(&group.fields, valid.each_ref().map(Option::as_deref), usable_mask);
+            let valid = group.find_valid_numbers(&decoded, usable_mask, &mut parts);
+            let (numbers, group_flags) = selector.select_optional(&group.fields, valid, usable_mask);
             add_numbers(group, &numbers.unwrap_or_default());
             (flags.frozen, flags.disagreeing) =
                 (flags.frozen | group_flags.frozen, flags.disagreeing | group_flags.disagreeing);

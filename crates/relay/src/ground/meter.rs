@@ -103,7 +103,7 @@ impl Meter {
 
     /// Returns the lowest of the latest samples, so that one pause changes nothing.
     pub fn get_round_trip_ns(&self) -> Option<i64> {
-        self.samples_ns.into_iter().flatten().min()
+        self.samples_ns.iter().flatten().min().copied()
     }
 
     /// Returns the send time of the first packet after the acknowledged one.

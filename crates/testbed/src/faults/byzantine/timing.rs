@@ -58,7 +58,8 @@ impl Adversary {
 
     fn replay_messages(&mut self, outbox: &mut Outbox) {
         let frame = self.get_frame();
-        for mut envelope in self.observations.sent.iter().cloned().choose_multiple(&mut self.generator, 4) {
+        let chosen = self.observations.sent.iter().choose_multiple(&mut self.generator, 4);
+        for mut envelope in Vec::from_iter(chosen.into_iter().cloned()) {
             // Half are exact copies, and the others present the old contents as current.
             if self.draw_boolean() {
                 envelope.sent_ns = self.get_frame_time_ns();
