@@ -103,7 +103,8 @@ fn observe_events(
     mut events: AircraftReader,
 ) -> Vec<String> {
     let latest = record.get_manifest();
-    let mut current = latest;
+    // `compared` is the last manifest that was compared with `current`.
+    let (mut current, mut compared) = (latest, latest);
     laws.host_hash = LawHash::compute_from(&latest.law);
     let select_host_law = |laws: &DeployedLaws, recorded: &LawDescription| {
         let is_latest = (&recorded.name, recorded.version) == (&latest.law.name, latest.law.version);
@@ -117,7 +118,8 @@ fn observe_events(
         if let Event::Applied { .. } | Event::Recovered { .. } | Event::EpochBegan { .. } | Event::Executed { .. } =
             event.timed.event
             && let manifest = record.get_manifest_of(event.clock)
-            && !std::ptr::eq(manifest, current)
+            && let previous = std::mem::replace(&mut compared, manifest)
+            && !std::ptr::eq(manifest, previous)
             && (manifest.version, manifest.has_user_drivers, manifest.surface_lanes, &manifest.law)
                 != (current.version, current.has_user_drivers, current.surface_lanes, &current.law)
         {

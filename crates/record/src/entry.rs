@@ -15,6 +15,7 @@ pub fn encode_entry(time_ns: i64, event: &Event, bytes: &mut Vec<u8>) {
 }
 
 /// Removes the first entry from `bytes`. Returns `None` if `bytes` does not start with a whole entry.
+#[inline]
 pub fn decode_entry(bytes: &mut &[u8]) -> Option<(i64, Event)> {
     let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
     *bytes = rest;

@@ -59,8 +59,9 @@ impl HostGaps {
         !self.markers.is_empty() || !self.derived_markers.is_empty()
     }
 
-    /// Returns `event`, unless it is a whole host's marker or a move of unknown time. The markers that follow from it come next.
-    pub fn observe_event(&mut self, event: RecordedEvent) -> Option<RecordedEvent> {
+    /// Returns false if `event` is a whole host's marker or a move of unknown time, which the reader omits. The markers
+    /// that follow from it come next.
+    pub fn observe_event(&mut self, event: &RecordedEvent) -> bool {
         let is_unplaced = self.unplaced_clocks.contains(&event.clock);
         match (&event.timed.event, event.timed.process) {
             (&Event::Unrecorded { cause, phase }, WHOLE_HOST) => {
@@ -75,23 +76,23 @@ impl HostGaps {
                 {
                     let processes = self.processes.get(&event.clock.host).into_iter().flatten();
                     let create_own =
-                        |&process| create_marker(&event, event.clock, process, Event::Unrecorded { cause, phase });
+                        |&process| create_marker(event, event.clock, process, Event::Unrecorded { cause, phase });
                     self.derived_markers.extend(processes.map(create_own));
                 }
-                return None;
+                return false;
             }
-            (Event::Moved { .. }, _) if is_unplaced => return None,
+            (Event::Moved { .. }, _) if is_unplaced => return false,
             (&Event::Moved { subject, host, slot_version }, _)
                 if !self.has_one_record && slot_version > self.slot_versions.get(&subject).copied().unwrap_or(0) =>
             {
                 self.slot_versions.insert(subject, slot_version);
-                self.open_missing_start(&event, host);
+                self.open_missing_start(event, host);
                 let device = subject.get_lane().map(|lane| Process::DEVICES[lane]);
-                device.into_iter().chain([subject]).for_each(|process| self.move_process(&event, process, host));
+                device.into_iter().chain([subject]).for_each(|process| self.move_process(event, process, host));
             }
             _ => {}
         }
-        Some(event)
+        true
     }
 
     /// Opens a gap if the record of `host` lacks the time after the move `moved`.
@@ -162,7 +163,8 @@ mod tests {
         while let Some(event) =
             gaps.pop_marker(events.front().map_or(i64::MAX, |next| next.aligned_ns)).or_else(|| events.pop_front())
         {
-            if let Some(RecordedEvent { clock, aligned_ns, timed, .. }) = gaps.observe_event(event)
+            if gaps.observe_event(&event)
+                && let RecordedEvent { clock, aligned_ns, timed, .. } = event
                 && let Event::Unrecorded { phase, .. } = timed.event
             {
                 assert_eq!(timed.process, CHANNEL);

@@ -492,9 +492,9 @@ impl Iterator for AircraftReader<'_> {
 
     fn next(&mut self) -> Option<RecordedEvent> {
         loop {
-            let event = self.read_event()?;
-            if let Some(event) = self.gaps.observe_event(event) {
-                return Some(event);
+            let event = self.read_event();
+            if event.as_ref().is_none_or(|event| self.gaps.observe_event(event)) {
+                return event;
             }
         }
     }

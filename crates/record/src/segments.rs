@@ -1,5 +1,6 @@
 //! Finds the intact blocks in one aircraft's segments on one host. A damaged block or file costs only itself.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
@@ -7,10 +8,17 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use zstd::bulk::Decompressor;
+
 use crate::block::{BlockHeader, BlockSummary, MAGIC, MAX_BLOCK_BYTES, PREFIX_BYTES, decode_header, decode_prefix};
 use crate::trimming::read_trim_offset;
 
 const SEARCH_BYTES: usize = 1 << 16;
+
+thread_local! {
+    /// Creating one executes `cpuid`, which traps in a virtual machine and takes as long as decompressing a block.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 #[derive(Clone, Debug)]
 pub struct Segment {
@@ -87,7 +95,9 @@ impl BlockReader {
             && crc32fast::hash(&body) == block.summary.body_crc32;
         let size_bytes = zstd::zstd_safe::get_frame_content_size(&body).ok().flatten();
         let size_bytes = size_bytes.filter(|&size_bytes| is_intact && size_bytes <= MAX_BLOCK_BYTES as u64);
-        let chunks = size_bytes.and_then(|size_bytes| zstd::bulk::decompress(&body, size_bytes as usize).ok());
+        let chunks = size_bytes.and_then(|size_bytes| {
+            DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&body, size_bytes as usize)).ok()
+        });
         if chunks.is_none() && !block.is_trimmed() {
             self.report_error(block.segment_index, "has a corrupt block");
         }

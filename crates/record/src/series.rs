@@ -3,7 +3,9 @@
 //! Rings are drained one after another, so an event can be in a later block than its effect. The reader therefore
 //! releases only the events that precede the drain of the last block but one, and the first entry of any later block.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::fs;
 use std::ops::RangeInclusive;
 
@@ -70,6 +72,8 @@ pub fn open_blocks(parts: &[SeriesPart]) -> BlockReader {
 struct EntryQueue {
     bytes: Vec<u8>,
     position: usize,
+    /// Whether [`SeriesReader::heads`] has its index.
+    is_in_heads: bool,
 }
 
 /// What the reader does once it has released the events up to its watermark.
@@ -98,8 +102,8 @@ pub struct SeriesReader<'a> {
     session: Option<Session>,
     late_blocks: LateBlocks,
     queues: [EntryQueue; Process::COUNT],
-    /// The time of each queue's first entry; `i64::MAX` if it is empty.
-    head_times_ns: [i64; Process::COUNT],
+    /// The time of the first entry and the index of each queue that has an entry.
+    heads: BinaryHeap<Reverse<(i64, usize)>>,
     watermark_ns: i64,
     markers: VecDeque<RecordedEvent>,
     step: Step,
@@ -127,7 +131,7 @@ impl<'a> SeriesReader<'a> {
             sessions,
             session: None,
             queues: <_>::default(),
-            head_times_ns: [i64::MAX; Process::COUNT],
+            heads: BinaryHeap::new(),
             watermark_ns: i64::MIN,
             markers: VecDeque::new(),
             step: Step::ReadBlock,
@@ -139,10 +143,8 @@ impl<'a> SeriesReader<'a> {
             if !self.markers.is_empty() {
                 return self.markers.pop_front();
             }
-            let heads = self.head_times_ns.iter().copied().enumerate();
-            let (index, time_ns) = heads.min_by_key(|&(_, time_ns)| time_ns).unwrap_or((0, i64::MAX));
-            if time_ns < self.watermark_ns {
-                return Some(self.pop_entry(index));
+            if self.heads.peek().is_some_and(|&Reverse((time_ns, _))| time_ns < self.watermark_ns) {
+                return self.pop_entry();
             }
             match std::mem::replace(&mut self.step, Step::ReadBlock) {
                 Step::ReadBlock => self.read_block(),
@@ -373,12 +375,19 @@ impl<'a> SeriesReader<'a> {
                 FORMAT_VERSION => queue.bytes.extend_from_slice(entries),
                 version => migrate_entries(version, entries, &mut queue.bytes)?,
             }
-            self.head_times_ns[process.get_index()] = queue.get_head_time_ns();
+            if !queue.is_in_heads
+                && let Some(time_ns) = queue.get_head_time_ns()
+            {
+                self.heads.push(Reverse((time_ns, process.get_index())));
+                queue.is_in_heads = true;
+            }
         }
         Some(())
     }
 
-    fn pop_entry(&mut self, index: usize) -> RecordedEvent {
+    fn pop_entry(&mut self) -> Option<RecordedEvent> {
+        let mut head = self.heads.peek_mut()?;
+        let Reverse((_, index)) = *head;
         let queue = &mut self.queues[index];
         let mut bytes = &queue.bytes[queue.position..];
         // Nothing after a malformed entry can be delimited, so the rest of the queue counts as a gap.
@@ -387,10 +396,21 @@ impl<'a> SeriesReader<'a> {
             (self.previous.map_or(0, |previous| previous.end_ns), Event::Gap { event_count: 1 })
         });
         queue.position = queue.bytes.len() - bytes.len();
-        self.head_times_ns[index] = queue.get_head_time_ns();
-        self.locate_event(Process::from_index(index).expect("there is one queue for each process"), time_ns, event)
+        match queue.get_head_time_ns() {
+            Some(next_ns) => {
+                *head = Reverse((next_ns, index));
+                drop(head);
+            }
+            None => {
+                PeekMut::pop(head);
+                queue.is_in_heads = false;
+            }
+        }
+        let process = Process::from_index(index).expect("there is one queue for each process");
+        Some(self.locate_event(process, time_ns, event))
     }
 
+    #[inline(always)]
     fn locate_event(&self, process: Process, time_ns: i64, event: Event) -> RecordedEvent {
         let (offset_ns, frame_offset_ns) = self.get_offsets_ns(time_ns);
         RecordedEvent {
@@ -404,10 +424,10 @@ impl<'a> SeriesReader<'a> {
 }
 
 impl EntryQueue {
-    fn get_head_time_ns(&self) -> i64 {
+    fn get_head_time_ns(&self) -> Option<i64> {
         match &self.bytes[self.position..] {
-            [] => i64::MAX,
-            bytes => peek_time_ns(bytes).unwrap_or(i64::MIN),
+            [] => None,
+            bytes => Some(peek_time_ns(bytes).unwrap_or(i64::MIN)),
         }
     }
 }

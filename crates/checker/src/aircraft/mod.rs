@@ -161,8 +161,8 @@ impl AircraftChecker {
         {
             self.delayed.push_back(event.clone());
         }
-        let Some(event) = self.store_record_evidence(event) else { return };
         match event.timed.event {
+            _ if is_record_evidence(&event.timed) => self.store_record_evidence(event),
             Event::OutputAccepted { frame, digest } => {
                 if let Some(lane) = Process::DEVICES.iter().position(|&device| device == process) {
                     self.tallies.add_acceptance(lane, frame, Acceptance { moment, digest });
@@ -282,12 +282,12 @@ impl AircraftChecker {
                 self.tallies.add_superseded_acceptance(lane, frame, Acceptance { moment, digest });
             }
             (Event::Bound { .. } | Event::Sent { .. }, _) => self.store_evidence(&event),
-            _ => _ = self.store_record_evidence(event),
+            _ => self.store_record_evidence(event),
         }
     }
 
-    /// Returns `event`, unless it is evidence for the content of a record.
-    fn store_record_evidence(&mut self, event: RecordedEvent) -> Option<RecordedEvent> {
+    /// Does nothing unless [`is_record_evidence`] holds for `event`.
+    fn store_record_evidence(&mut self, event: RecordedEvent) {
         let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(&event));
         let frame_time_ns = self.sensor_clocks.read_own_clock_ns(&event);
         match (event.timed.event, process.get_role()) {
@@ -305,9 +305,8 @@ impl AircraftChecker {
                     Snapshot { frame, digest, output, setpoints: Some(setpoints), state: Some(state), signals: None };
                 self.history.add_checkpoint(process, checkpoint);
             }
-            (other, _) => return Some(RecordedEvent { timed: TimedEvent { event: other, ..event.timed }, ..event }),
+            _ => {}
         }
-        None
     }
 
     fn store_surface_event(&mut self, event: &Event, moment: Moment) {
@@ -415,4 +414,14 @@ impl AircraftChecker {
             _ => self.ledger.observe_event(context, event),
         }
     }
+}
+
+/// Returns whether the event is evidence for the content of a record. Such an event is stored and not judged.
+fn is_record_evidence(TimedEvent { event, process, .. }: &TimedEvent) -> bool {
+    matches!(
+        (event, process.get_role()),
+        (Event::Vote { .. } | Event::Checkpoint { .. }, Role::Channel(_))
+            | (Event::Sample { .. }, Role::Sensor(_))
+            | (Event::Table { .. }, _)
+    )
 }
