@@ -122,7 +122,9 @@ pub mod hex_or_bytes {
     pub fn serialize<S: Serializer, const N: usize>(bytes: &[u8; N], serializer: S) -> Result<S::Ok, S::Error> {
         const { assert!(N.is_multiple_of(4)) };
         if serializer.is_human_readable() {
-            return hex::serialize(bytes, serializer);
+            let mut digits = [[0; 2]; N];
+            hex::encode_to_slice(bytes, digits.as_flattened_mut()).expect("there are two digits for each byte");
+            return serializer.serialize_str(str::from_utf8(digits.as_flattened()).expect("the digits are ASCII"));
         }
         let mut words = serializer.serialize_tuple(N / 4)?;
         bytes.as_chunks().0.iter().try_for_each(|&word| words.serialize_element(&f32::from_le_bytes(word)))?;
