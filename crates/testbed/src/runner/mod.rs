@@ -16,6 +16,8 @@ mod operator;
 mod probe;
 mod rpc;
 mod verdict;
+#[cfg(test)]
+mod verdict_tests;
 
 use std::net::SocketAddrV4;
 use std::path::PathBuf;
