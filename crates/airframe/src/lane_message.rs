@@ -36,7 +36,7 @@ impl LaneMessage {
 
 /// Finds the messages of one lane that must not wait for a tick: those with a new setpoint, boot, version or closure.
 /// The requests that a lane repeats in each missed frame are not among them, or an overload would add wake-ups.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LaneNews {
     sequence: Sequence,
     request: ([u8; 8], u64, Option<ChainRecordId>),

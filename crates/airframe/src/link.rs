@@ -14,12 +14,12 @@ use gerrow_device_store::Snapshot;
 use gerrow_law::Values;
 use gerrow_law::driver::StorageHealth;
 use gerrow_law::surface::{MAX_LANE_COUNT, SurfaceReport, SurfaceRequest, SurfacesActuation};
-use gerrow_runtime::SharedMemory;
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::{SharedMemory, prefetch_value};
 
 use crate::checkpoint::SLOT_BYTES;
 use crate::last_output::LastOutput;
-use crate::mailbox::{Encoding, Mailbox};
+use crate::mailbox::{Encoding, Mailbox, prefetch_encoding};
 
 /// Sensors repeat the last quantities for this long, so that a stall of the airframe's machine costs no frame.
 const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
@@ -135,6 +135,27 @@ impl AirframeLink {
         self.publish_output(lane, output).store(read_monotonic_ns() as u64, Ordering::Relaxed);
     }
 
+    /// Starts loading the counts of the lane's ring and the version of its request into the cache.
+    pub(crate) fn prefetch_lane(&self, lane: usize) {
+        let ring = self.get_lane(lane);
+        [ring.write_count, &ring.requests.0[0]].into_iter().for_each(prefetch_value);
+    }
+
+    /// Starts loading the oldest output of `lane` into the cache. Returns whether there is one.
+    pub(crate) fn prefetch_arrival(&self, lane: usize) -> bool {
+        let ring = self.get_lane(lane);
+        let index = ring.read_count.load(Ordering::Relaxed);
+        let has_arrival = index != ring.write_count.load(Ordering::Relaxed);
+        if has_arrival {
+            prefetch_encoding(ring.get_slot(index));
+        }
+        has_arrival
+    }
+
+    pub(crate) fn prefetch_quantities(&self) {
+        (Mailbox(&self.memory) as QuantitiesMailbox).prefetch_words();
+    }
+
     /// Removes the oldest output of `lane`.
     pub(crate) fn take_arrival(&self, lane: usize) -> Option<Arrival> {
         let ring = self.get_lane(lane);
@@ -162,7 +183,7 @@ impl AirframeLink {
         // A reader that sees any of the new words must also see that the slot's old output is overrun.
         fence(Ordering::Release);
         slot[0].store(0, Ordering::Relaxed);
-        OutputEncoding::encode_value(output).store_words(&slot[1..]);
+        OutputEncoding::store_value(output, &slot[1..]);
         ring.write_count.store(index + 1, Ordering::Release);
         // The output must be visible before the clock is read.
         fence(Ordering::SeqCst);
@@ -185,6 +206,10 @@ impl CheckpointMemory<'_> {
 
     pub fn write_snapshot(&self, snapshot: &Snapshot) {
         (Mailbox(self.0) as CheckpointMailbox).write_value(snapshot);
+    }
+
+    pub fn prefetch_last_output(&self) {
+        self.get_output_mailbox().prefetch_words();
     }
 
     pub fn write_last_output(&self, output: &LastOutput) {

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
-use gerrow_runtime::store_bytes;
+use gerrow_runtime::{prefetch_value, store_bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -19,19 +19,15 @@ pub(crate) struct Encoding<const N: usize> {
 impl<const N: usize> Encoding<N> {
     pub const WORD_COUNT: usize = 1 + N / 8;
 
-    pub fn encode_value(value: &impl Serialize) -> Self {
-        let mut bytes = [0; N];
-        let byte_count = postcard::to_slice(value, &mut bytes).expect("N is the type's maximum size").len();
-        Self { bytes, byte_count }
+    pub fn store_value(value: &impl Serialize, words: &[AtomicU64]) {
+        let mut buffer = [0; N];
+        let bytes = postcard::to_slice(value, &mut buffer).expect("N is the type's maximum size");
+        words[0].store(bytes.len() as u64, Ordering::Relaxed);
+        store_bytes(&words[1..], bytes);
     }
 
     pub fn decode_value<T: DeserializeOwned>(&self) -> Option<T> {
         postcard::from_bytes(&self.bytes[..self.byte_count]).ok()
-    }
-
-    pub fn store_words(&self, words: &[AtomicU64]) {
-        words[0].store(self.byte_count as u64, Ordering::Relaxed);
-        store_bytes(&words[1..], &self.bytes[..self.byte_count]);
     }
 
     /// The caller must find out whether a write overlapped.
@@ -42,6 +38,11 @@ impl<const N: usize> Encoding<N> {
         }
         Self { bytes, byte_count }
     }
+}
+
+/// Starts loading the words that an [`Encoding`] of the reference law's values occupies.
+pub(crate) fn prefetch_encoding(words: &[AtomicU64]) {
+    prefetch_value(&words[..words.len().min(24)]);
 }
 
 /// The latest value of one writer, of at most `N` bytes: a version and two slots.
@@ -56,11 +57,17 @@ impl<const N: usize> Mailbox<'_, N> {
         &self.0[1 + (version % 2) as usize * Encoding::<N>::WORD_COUNT..][..Encoding::<N>::WORD_COUNT]
     }
 
+    /// Starts loading the version and the start of both slots into the cache.
+    pub fn prefetch_words(&self) {
+        prefetch_value(&self.0[0]);
+        [0, 1].into_iter().for_each(|version| prefetch_encoding(self.get_slot(version)));
+    }
+
     pub fn write_value(&self, value: &impl Serialize) {
         let version = self.0[0].load(Ordering::Relaxed).wrapping_add(1);
         // A reader that sees any of the new words must also see that the slot's old version is superseded.
         fence(Ordering::Release);
-        Encoding::<N>::encode_value(value).store_words(self.get_slot(version));
+        Encoding::<N>::store_value(value, self.get_slot(version));
         self.0[0].store(version, Ordering::Release);
     }
 
@@ -99,7 +106,7 @@ mod tests {
         mailbox.write_value(&[1u8; 20]);
 
         // The writer is killed before it increments the version.
-        Encoding::<64>::encode_value(&[2u8; 20]).store_words(mailbox.get_slot(2));
+        Encoding::<64>::store_value(&[2u8; 20], mailbox.get_slot(2));
         assert_eq!([(); 2].map(|()| mailbox.take_value(&mut seen_version)), [Some([1u8; 20]), None]);
 
         mailbox.write_value(&[3u8; 20]);

@@ -20,6 +20,7 @@ use gerrow_law::RetainedLayout;
 use gerrow_law::discrete::DiscreteRequest;
 use gerrow_physics::{BuiltInPhysics, DeviceTime, ExternalPhysics, Physics, PhysicsCall, PhysicsOutput};
 use gerrow_record::{Event, FRAME_NS, Process};
+use gerrow_runtime::prefetch_value;
 
 use self::running::RunningAirframe;
 use self::running_clock::RunningClock;
@@ -96,6 +97,8 @@ pub struct Airframe {
     store: Primary,
     physics: AnyPhysics,
     clock: RunningClock,
+    /// Until this host time a tick would only advance `clock`. Every input resets it.
+    idle_until_ns: i64,
     actions: Vec<AirframeAction>,
 }
 
@@ -112,6 +115,7 @@ impl Airframe {
             phase: Phase::Recovering { config: Box::new(config), last_output: last_output.map(Box::new) },
             physics,
             clock: RunningClock::new(host_ns),
+            idle_until_ns: i64::MIN,
             actions: Vec::new(),
         }
     }
@@ -121,6 +125,7 @@ impl Airframe {
     }
 
     pub fn replace_membership(&mut self, membership: Membership) {
+        self.idle_until_ns = i64::MIN;
         self.store.replace_membership(membership);
     }
 
@@ -137,9 +142,22 @@ impl Airframe {
         actions.append(&mut self.actions);
     }
 
+    /// Exchanges the actions so far with `actions`. Many airframes can thus share one buffer, which stays in the cache.
+    pub fn swap_actions(&mut self, actions: &mut Vec<AirframeAction>) {
+        std::mem::swap(&mut self.actions, actions);
+    }
+
+    /// Starts loading what a tick reads into the cache.
+    pub fn prefetch_state(&self) {
+        if let Phase::Running(running) = &self.phase {
+            prefetch_value(&**running);
+        }
+    }
+
     /// Takes what the device of `lane` has accepted. The next tick handles it.
     pub fn queue_lane_message(&mut self, lane: usize, message: LaneMessage) {
         if let Phase::Running(running) = &mut self.phase {
+            self.idle_until_ns = i64::MIN;
             running.queue_lane_message(lane, message);
         }
     }
@@ -159,6 +177,20 @@ impl Airframe {
                 running.handle_tick(unix_time_us, context);
             }
         });
+        if matches!(&self.phase, Phase::Running(running) if !running.is_stalled() && !running.has_lane_messages()) {
+            self.idle_until_ns = host_ns + self.get_tick_interval_ns();
+        }
+    }
+
+    /// Returns whether a tick at `host_ns` has no input and no timer to handle.
+    pub fn is_idle(&self, host_ns: i64) -> bool {
+        host_ns < self.idle_until_ns
+    }
+
+    /// Replaces [`Self::handle_tick`] while it [is idle](Self::is_idle), and reads none of the aircraft's state.
+    pub fn skip_tick(&mut self, host_ns: i64) {
+        let stall_ns = self.clock.advance_to(host_ns, true);
+        debug_assert!(stall_ns.is_none(), "the last tick was less than a frame ago");
     }
 
     /// Returns how long after a tick the next one is due, unless a call comes first. More ticks do no harm.
@@ -221,8 +253,9 @@ impl Airframe {
     }
 
     fn call_phase(&mut self, host_ns: i64, is_tick: bool, call: impl FnOnce(&mut Phase, &mut Context)) {
+        self.idle_until_ns = i64::MIN;
         let stall_ns = self.clock.advance_to(host_ns, is_tick).filter(|_| self.is_running());
-        let Self { phase, store, physics, clock, actions } = self;
+        let Self { phase, store, physics, clock, actions, .. } = self;
         let mut context =
             Context { time: DeviceTime { host_ns, running_ns: clock.running_ns }, store, physics, actions };
         stall_ns

@@ -101,6 +101,10 @@ impl RunningAirframe {
         self.surface.is_tentative()
     }
 
+    pub fn has_lane_messages(&self) -> bool {
+        !self.lane_messages.is_empty()
+    }
+
     pub fn get_next_step_ns(&self) -> i64 {
         self.surface.next_step_ns
     }
@@ -220,6 +224,8 @@ impl RunningAirframe {
             self.publish_surface_changes(context);
             self.preview_tentative_steps(context);
         }
+        // The next aircraft then allocates this memory, which is in the cache.
+        self.lane_messages.shrink_to_fit();
         self.surface.observe_wall_clock(unix_time_us);
         let output = LastOutput::from_memory(
             self.surface.get_memory(),

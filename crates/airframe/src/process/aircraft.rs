@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use arrayvec::ArrayVec;
 use gerrow_device_store::{DiskWrite, LocalCopies, Membership, Quorums, Replica, ReplicaRequest, Snapshot, Version};
 use gerrow_law::ChainRecordId;
 use gerrow_law::discrete::DiscreteRequest;
@@ -31,7 +32,7 @@ type ReportNews = (Epoch, [Option<u64>; MAX_LANE_COUNT], Sequence, Option<ChainR
 const WRITE_TIMEOUT_NS: i64 = 5_000_000_000;
 
 /// The device of a lane on this host.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct LaneDevice {
     lane: usize,
     request_version: u64,
@@ -49,7 +50,7 @@ pub(super) struct ServedAircraft {
     number: u32,
     topology: Topology,
     link: AirframeLink,
-    lane_devices: Vec<LaneDevice>,
+    lane_devices: ArrayVec<LaneDevice, MAX_LANE_COUNT>,
     last_news: ReportNews,
     /// Of the aircraft's configuration.
     version: u64,
@@ -87,7 +88,7 @@ impl ServedAircraft {
             number,
             topology,
             link: link.clone(),
-            lane_devices: Vec::new(),
+            lane_devices: ArrayVec::new(),
             last_news: <_>::default(),
             version: 0,
             are_replicas_moving: false,
@@ -105,9 +106,9 @@ impl ServedAircraft {
     /// The airframe's host must be the same.
     pub fn replace_placement(&mut self, placement: &AircraftPlacement, link: AirframeLink, io: &mut ProcessIo) {
         connect_hosts(placement, io);
-        let (lanes, mut earlier_devices) = (self.topology.get_lanes(), std::mem::take(&mut self.lane_devices));
+        let (lanes, earlier_devices) = (self.topology.get_lanes(), std::mem::take(&mut self.lane_devices));
         for lane in (0..lanes.len()).filter(|&lane| placement.hosts[&lanes[lane]] == io.config.host_index) {
-            let earlier = earlier_devices.extract_if(.., |device| device.lane == lane).next();
+            let earlier = earlier_devices.iter().find(|device| device.lane == lane).cloned();
             self.lane_devices.push(earlier.unwrap_or(LaneDevice { lane, ..LaneDevice::default() }));
         }
         (self.link, self.version, self.are_replicas_moving) =
@@ -119,17 +120,39 @@ impl ServedAircraft {
         }
     }
 
+    /// Starts loading what [`Self::prefetch_state`] reads into the cache.
+    pub fn prefetch_lanes(&self) {
+        self.lane_devices.iter().for_each(|device| self.link.prefetch_lane(device.lane));
+    }
+
+    /// Starts loading what a tick at `now_ns` reads and writes into the cache.
+    pub fn prefetch_state(&self, now_ns: i64) {
+        let arrival_count = self.lane_devices.iter().filter(|device| self.link.prefetch_arrival(device.lane)).count();
+        if let AirframeState::Local(airframe, local_replica) = &self.state
+            && (arrival_count > 0 || !airframe.is_idle(now_ns))
+        {
+            airframe.prefetch_state();
+            self.link.prefetch_quantities();
+            let memories = local_replica.get_memory().into_iter().chain([self.link.get_checkpoint_memory()]);
+            memories.for_each(|memory| memory.prefetch_last_output());
+        }
+    }
+
     pub fn handle_tick(&mut self, io: &mut ProcessIo) {
         (0..self.lane_devices.len()).for_each(|index| self.serve_lane(index, io));
+        let AirframeState::Local(airframe, _) = &mut self.state else { return };
         // P2: read after the requests, so that no closure is judged by a time before its arrival.
         io.read_clock();
-        let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         if let Some((last_tick_ns, duration_ns)) = &mut self.pending_write_ns {
             *duration_ns += (io.now_ns - std::mem::replace(last_tick_ns, io.now_ns)).min(FRAME_NS);
             if *duration_ns >= WRITE_TIMEOUT_NS {
                 self.link.set_storage_health(StorageHealth::Failing);
             }
         }
+        if airframe.is_idle(io.now_ns) {
+            return airframe.skip_tick(io.now_ns);
+        }
+        let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         self.call_airframe(io, |airframe, host_ns| airframe.handle_tick(host_ns, unix_time_us));
         if self.are_replicas_moving
             && matches!(&self.state, AirframeState::Local(airframe, _) if airframe.are_replicas_current())
@@ -224,14 +247,15 @@ impl ServedAircraft {
     /// Does nothing if the airframe is on another host.
     fn call_airframe(&mut self, io: &mut ProcessIo, call: impl FnOnce(&mut Airframe, i64)) {
         let AirframeState::Local(airframe, _) = &mut self.state else { return };
-        call(airframe, io.now_ns);
         let mut actions = std::mem::take(&mut io.actions);
-        while let AirframeState::Local(airframe, _) = &mut self.state {
-            airframe.take_actions(&mut actions);
-            if actions.is_empty() {
-                break;
-            }
+        airframe.swap_actions(&mut actions);
+        call(airframe, io.now_ns);
+        airframe.swap_actions(&mut actions);
+        while !actions.is_empty() {
             actions.drain(..).for_each(|action| self.perform_action(action, io));
+            if let AirframeState::Local(airframe, _) = &mut self.state {
+                airframe.take_actions(&mut actions);
+            }
         }
         io.actions = actions;
     }

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use arrayvec::ArrayVec;
 use gerrow_physics::PhysicsSetup;
 use gerrow_record::FRAME_NS;
 use gerrow_runtime::recorder::Recorder;
@@ -34,6 +35,8 @@ const TICK_NS: i64 = FRAME_NS / 2;
 const MIN_TICK_INTERVAL_NS: i64 = TICK_NS / 10;
 /// The most datagrams of one socket between two ticks, so that a flood can't starve them.
 const MAX_DATAGRAM_COUNT: usize = 1024;
+/// The state of this many aircraft fits the first-level cache.
+const BATCH_AIRCRAFT_COUNT: usize = 8;
 
 pub struct DeviceProcess {
     io: ProcessIo,
@@ -82,9 +85,7 @@ impl DeviceProcess {
                 self.io.physics_server.iter_mut().for_each(PhysicsServer::probe_version);
                 self.receive_host_items();
                 self.io.repeat_outputs();
-                for aircraft in self.aircraft.values_mut() {
-                    aircraft.handle_tick(&mut self.io);
-                }
+                self.tick_aircraft();
                 self.io.flush_connections();
             }
             self.io.flush_urgent_connections();
@@ -101,6 +102,17 @@ impl DeviceProcess {
             aircraft.remove_local_replica(synced_versions.get(&number).copied());
         }
         result
+    }
+
+    /// The other processes evict an aircraft's state between two ticks. In a batch, the cache misses of several overlap.
+    fn tick_aircraft(&mut self) {
+        let mut remaining = self.aircraft.values_mut();
+        while remaining.len() > 0 {
+            let batch = ArrayVec::<_, BATCH_AIRCRAFT_COUNT>::from_iter(remaining.by_ref().take(BATCH_AIRCRAFT_COUNT));
+            batch.iter().for_each(|aircraft| aircraft.prefetch_lanes());
+            batch.iter().for_each(|aircraft| aircraft.prefetch_state(self.io.now_ns));
+            batch.into_iter().for_each(|aircraft| aircraft.handle_tick(&mut self.io));
+        }
     }
 
     fn apply_update(&mut self, update: DeviceUpdate) -> anyhow::Result<()> {
