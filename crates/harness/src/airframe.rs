@@ -96,7 +96,13 @@ impl<N: HarnessNode> World<N> {
             SurfaceRestart::SupervisorKilled => local.successor = host.memory.0.clone(),
             _ => host.memory = (None, None),
         }
-        let config = AirframeConfig { lane_count, retained_layout, quorums: (*devices.quorums).clone(), boot };
+        let config = AirframeConfig {
+            lane_count,
+            retained_layout,
+            quorums: (*devices.quorums).clone(),
+            boot,
+            checkpoint_phase: 0.0,
+        };
         let physics = AnyPhysics::BuiltIn((*devices.initial_physics).clone());
         devices.airframe = Some(Rc::new(Airframe::new(config, physics, (local, host.memory.1), self.now_ns)));
         (devices.next_tick_ns, devices.unrecorded_pid) = (Some(self.now_ns), Some(boot as u32));

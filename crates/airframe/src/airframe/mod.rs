@@ -33,6 +33,9 @@ pub struct AirframeConfig {
     pub quorums: Membership,
     /// Drawn at random at each start.
     pub boot: u64,
+    /// The share of an interval, from 0 to 1, by which the periodic checkpoints are early. A host's airframes start together,
+    /// and would otherwise all store theirs in one tick.
+    pub checkpoint_phase: f32,
 }
 
 #[derive(Clone)]

@@ -73,6 +73,7 @@ impl RunningAirframe {
         {
             surface.resume_missed_frames(output.missed_frames);
         }
+        let checkpoint_lead_ns = (config.checkpoint_phase * CHECKPOINT_INTERVAL_NS as f32) as i64;
         let mut running = Self {
             session: checkpoint.session,
             surface: SurfaceDevice::new(surface, config.retained_layout.clone(), running_ns),
@@ -81,7 +82,7 @@ impl RunningAirframe {
             unsynced: VecDeque::new(),
             stored_surface_revision: 0,
             wall_clock_offset_us: unix_time_us as i64 - host_us,
-            next_checkpoint_ns: running_ns + CHECKPOINT_INTERVAL_NS,
+            next_checkpoint_ns: running_ns + CHECKPOINT_INTERVAL_NS - checkpoint_lead_ns,
         };
         let has_outcomes = checkpoint.physics.devices.values().any(|memory| !memory.outcomes.is_empty());
         running.call_physics(context, |physics, call| {

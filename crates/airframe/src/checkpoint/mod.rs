@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::file::{CheckpointFile, FORMAT_VERSION, SLOT_BYTES};
 pub use self::file::{CheckpointOwner, adopt_checkpoint, read_checkpoint_owner};
-pub(crate) use self::writer::{CheckpointWrite, CheckpointWriter};
+pub(crate) use self::writer::{CheckpointWrite, CheckpointWriter, get_write_phase};
 
 /// Names one flight of an airframe, from a start on empty disks. Only the copies of one flight are merged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

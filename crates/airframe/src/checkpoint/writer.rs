@@ -17,6 +17,12 @@ use super::file::{CheckpointFile, Slot};
 const WRITER_THREAD_COUNT: usize = 8;
 const MAX_QUEUED_WRITE_COUNT: usize = 1024;
 
+/// Returns [`AirframeConfig::checkpoint_phase`](crate::AirframeConfig). The aircraft of one thread share it, so that the thread
+/// wakes once for their periodic checkpoints.
+pub(crate) fn get_write_phase(aircraft: u32) -> f32 {
+    (aircraft as usize % WRITER_THREAD_COUNT) as f32 / WRITER_THREAD_COUNT as f32
+}
+
 /// What a writer knows about one file. After a failed sync, reading the file would show pages that the disk lacks.
 #[derive(Default)]
 pub(super) struct SyncState {

@@ -18,7 +18,7 @@ use gerrow_runtime::print_warning;
 use super::IncompatiblePhysics;
 use super::config::AircraftPlacement;
 use super::io::ProcessIo;
-use crate::checkpoint::{CheckpointFile, CheckpointOwner, CheckpointWrite};
+use crate::checkpoint::{CheckpointFile, CheckpointOwner, CheckpointWrite, get_write_phase};
 use crate::lane_message::LaneNews;
 use crate::link::{AirframeLink, Arrival};
 use crate::local_replica::LocalReplica;
@@ -402,6 +402,7 @@ fn start_airframe(
         retained_layout: gerrow_law::RetainedLayout::new(&setup.law).into(),
         quorums: create_membership(placement, io),
         boot: rand::random(),
+        checkpoint_phase: get_write_phase(owner.aircraft),
     };
     let local_replica = LocalReplica::open_file(&placement.data_directory, owner)?;
     // An emptied data directory begins a new flight.

@@ -6,8 +6,8 @@ use gerrow_physics::DeviceTime;
 use gerrow_record::{Event, FRAME_NS, Frame};
 
 use super::super::surface::SurfaceDevice;
-use crate::LaneMessage;
 use crate::link::tests::create_output;
+use crate::{Airframe, AirframeAction, LaneMessage};
 
 fn create_fence() -> SurfaceRequest {
     let (boot, epoch, marked_through) = ([1; 8], <_>::default(), Frame(0));
@@ -105,4 +105,34 @@ fn p5_gap_of_five_frames_enters_the_safe_output_also_before_the_timer_runs() {
         _ => None,
     });
     assert_eq!(changes.collect::<Vec<_>>(), [(10, false), (21, true)]);
+}
+
+/// Ticks every millisecond for 400 ms without an input, but for one stall. Returns what it has shown, and the skipped ticks.
+fn run_ticks(mut airframe: Airframe, start_ns: i64, skips_idle_ticks: bool) -> (Vec<String>, usize) {
+    let (mut shown, mut skipped_count, mut actions) = (Vec::new(), 0, Vec::new());
+    for now_ns in (1..50).chain(97..400).map(|time_ms| start_ns + time_ms * 1_000_000) {
+        if skips_idle_ticks && airframe.is_idle(now_ns) {
+            airframe.skip_tick(now_ns);
+            skipped_count += 1;
+            continue;
+        }
+        airframe.handle_tick(now_ns, now_ns as u64 / 1000);
+        airframe.take_actions(&mut actions);
+        let is_shown =
+            |action: &AirframeAction| matches!(action, AirframeAction::Output(_) | AirframeAction::PublishReport(_));
+        shown.extend(actions.drain(..).filter(is_shown).map(|action| format!("{now_ns}: {action:?}")));
+    }
+    (shown, skipped_count)
+}
+
+#[test]
+fn p5_skipped_ticks_change_no_step_stall_or_timeout() {
+    for flight in super::iter_flights(&[super::ONE_HOST, super::SEPARATE_HOST]) {
+        let [(expected, _), (shown, skipped_count)] = [false, true].map(|skips_idle_ticks| {
+            run_ticks(flight.world.airframe.clone().unwrap(), flight.world.now_ns, skips_idle_ticks)
+        });
+        assert_eq!(shown, expected);
+        assert!(["Stall", "SafeOutput"].iter().all(|name| shown.iter().any(|action| action.contains(name))));
+        assert!(skipped_count > 200, "{skipped_count}");
+    }
 }

@@ -177,7 +177,13 @@ impl World {
             self.replica_replies.clear();
             let (retained_layout, quorums) =
                 (gerrow_law::RetainedLayout::new(&self.setup.law).into(), self.quorums.clone().into());
-            let config = AirframeConfig { lane_count: 1, retained_layout, quorums, boot: self.random.random() };
+            let config = AirframeConfig {
+                lane_count: 1,
+                retained_layout,
+                quorums,
+                boot: self.random.random(),
+                checkpoint_phase: 0.0,
+            };
             let physics = match self.physics_kind {
                 PhysicsKind::BuiltIn => AnyPhysics::BuiltIn(BuiltInPhysics::new(self.setup.clone(), 1, 0).unwrap()),
                 PhysicsKind::External => AnyPhysics::External(ExternalPhysics::new(self.setup.clone(), 1, 0).into()),
