@@ -7,3 +7,71 @@ On one machine all hosts share their cores and stalls, and a datagram arrives wi
 1. Where does a frame's time go with 400 aircraft on 60 four-core machines, before and after the changes, and how far is that from the bare message pattern?
 2. Does a four-core machine carry 16 aircraft?
 3. Do 4,000 aircraft fly on 300 such machines, through one command to every aircraft and the loss of an onboard machine and of a gateway's leader? A tenth of that is the rehearsal.
+
+## Method
+
+The machines are shared four-core virtual machines, joined by a user-space tunnel with an MTU of 1500. *Stolen* time is what their physical hosts withheld. Builds are release builds without LTO, unless a row says *dev*.
+The job is `gerrow run scenarios/reference.toml --scale-rates --hosts …`, with `uplinks.ttl_ms = 2000`. Time slices and the time in the run queue are from `schedstat`, and the phases from the flight record. A cell with three figures has three runs.
+
+**The limit** is a program that sends only a frame's first attempts between 11 processes, with no loss, fault, MAC, law, recorder, airframe or gateway. It flew for 12 s on the same onboard machines, between the other runs.
+[One machine](where-the-time-goes-on-one-machine.md) has its own table.
+
+## Before: commit 8fe79262
+
+400 aircraft for 30 s, on 50 onboard, 3 gateway and 7 airframe machines, with the seeds 8001 to 8003. The builds alternated.
+
+| | The limit | b92710e | 8fe79262 |
+|---|---|---|---|
+| Missed frames per million | 4; 590; 187 | 43; 3,232; 5,192 | 93; 305; 187 |
+| Frames in the safe state | | 0; 169; 423 | 0; 10; 8 |
+| A frame's median, ms | 2.5; 2.7; 2.9 | 3.3; 4.0; 4.2 | 3.1; 3.1; 3.1 |
+| Its p99, ms | 7.9; 10.8; 9.4 | 9.1; 14.3; 14.2 | 9.8; 10.3; 9.1 |
+| A command's median, ms | | 43; 43; 48 | 40; 40; 41 |
+| Its p99, ms | | 100; 89; 475 | 83; 99; 72 |
+| Time slices for an aircraft-frame | 11 at least | 26.6; 28.4; 29.6 | 26.9; 27.2; 26.5 |
+| Processes moved off slow machines | | | 615; 579; 536 |
+| Stolen from an onboard machine in use, cores | 0.20; 0.28; 0.33 | 0.19; 0.36; 0.42 | 0.22; 0.23; 0.20 |
+
+Every command executed, and no promise was violated. The moves emptied the five or six slowest machines, which the limit can't do. That is why 8fe79262 is level with it.
+
+**Phases** of the second run, in ms from the frame boundary. In the others, the half and the 90% agree within 0.6 ms, and the last is 2 to 6 ms earlier.
+
+| Phase | Half | 90% | Last, in the median frame | Long tail | The last is on the slowest tenth of the machines |
+|---|---|---|---|---|---|
+| sample | 0.0 | 0.5 | 13.7 | 13.2 | 67% |
+| vote | 1.5 | 3.9 | 17.9 | 14.0 | 75% |
+| delivery | 2.6 | 5.4 | 15.9 | 10.5 | 53% |
+| application | 3.1 | 6.3 | 18.7 | 12.4 | 66% |
+
+**An onboard machine's four cores,** over the whole run, since the frames are spread over the 20 ms:
+
+| Computing (user space) | Sending and switching (kernel) | Waiting for the disk | Stolen | Idle, waiting for a timer or a datagram |
+|---|---|---|---|---|
+| 9% | 29% | 0.0% | 6% | 56% |
+
+The frame's processes run for 56% of a core, in 12,100 time slices a second, and each slice first waits 0.17 to 0.24 ms for its core. The tunnel and the kernel's workers run for 97% of a core, for 11,500 packets a second each way.
+So **a packet between machines costs about 85 µs, and a wake-up 46.**
+
+**Why the last were last.** A machine's stolen time and its p99 of `sample`, which waits for no other machine, correlate at 0.68, 0.90 and 0.73.
+
+### At twice the density
+
+384 aircraft for 15 s on two sets of 24 onboard machines, which lost 0.3 to 0.6 cores on average and 1.2 to 2.5 at worst. One run on each set.
+
+| Variant | Missed per million | Frames in the safe state | Packets for an aircraft-frame | Busy cores | Violations |
+|---|---|---|---|---|---|
+| The limit | 102; 5,269 | | 19; 21 | | |
+| b92710e | 158,319; 37,413 | 5,464; 1,158 | 37; 28 | 2.4; 2.1 | 0; 0 |
+| 8fe79262 | 100,351; 263,500 | 15,467; 57,397 | 31; 28 | 2.3; 2.1 | 0; 21 |
+| without shedding | 95,802; 57,191 | 1,896; 996 | 38; 33 | 2.6; 2.3 | 0; 0 |
+| and not pinned | 241,299; 113,816 | 12,377; 6,569 | 40; 31 | 2.7; 2.3 | 0; 0 |
+| without shedding, `three_machines` | 3,941; 86,694 | 16; 5,358 | 25; 28 | 2.1; 2.1 | 5; 26 |
+
+800 aircraft on all 60 machines missed 136,945 per million with 26 violations, where the limit missed 7,673. The violations that were read are of P4: suspended lanes that marked no frame, and with `three_machines` early samples (bug 761).
+
+- **The cores are not the limit; the packets are.** Each machine's tunnel is one thread, which takes 42% of a core at 11,500 packets a second, and so about all of one at 27,000. That is 34 packets for an aircraft-frame, and fewer on a slow machine.
+- **Late input causes more packets.** In one second of a collapsed run, the sampled machines sent 49 for an aircraft-frame, against 25 in a healthy one. The lanes' statuses and requests were about half of the excess.
+- **Shedding made it worse.** With 800 aircraft, 22 of 50 hosts suspended aircraft while their cores were 40% idle.
+
+**The rehearsal** of the hard case had 400 aircraft on 24 onboard machines for 30 s, with the default `ttl_ms`. It missed 51% of the frames, and 485 of 641 commands executed. Without shedding it missed 33%, 633 executed, and one setpoint
+executed 12 frames after its first binding (P3), because its aircraft missed five frames and entered the safe state.
