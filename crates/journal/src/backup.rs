@@ -58,13 +58,33 @@ pub struct BackupSummary {
 
 /// Copies one commit's state into a synced temporary file. Unlike SQLite's backup API, it does not restart at each commit.
 pub fn copy_database(connection: &Connection, output_directory: &Path) -> Result<NamedTempFile> {
+    let copy = copy_without_checksums(connection, output_directory)?;
+    store_all_checksums(copy.as_file())?;
+    copy.as_file().sync_all()?;
+    Ok(copy)
+}
+
+/// The copy is synced only if `connection` syncs its own writes.
+fn copy_without_checksums(connection: &Connection, output_directory: &Path) -> Result<NamedTempFile> {
     let copy = NamedTempFile::with_prefix_in(COPY_PREFIX, output_directory)?;
     // On a file system without locks, `remove_abandoned_copies` removes nothing.
     let _ = copy.as_file().lock_shared();
     connection.execute("VACUUM INTO ?", [copy.path().to_str().context("the directory's path is not UTF-8")?])?;
-    store_all_checksums(copy.as_file())?;
-    copy.as_file().sync_all()?;
     Ok(copy)
+}
+
+/// Copies the journal in `backup`, without the telemetry and the segments. Those can be far larger than the rest, so the
+/// intermediate copy that still has them is neither checksummed nor synced.
+fn extract_journal(backup: &Connection, output_directory: &Path) -> Result<NamedTempFile> {
+    backup.pragma_update(None, "synchronous", "OFF")?;
+    let intermediate = copy_without_checksums(backup, output_directory)?;
+    let connection = Connection::open_with_flags(intermediate.path(), OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.pragma_update(None, "synchronous", "OFF")?;
+    connection.execute_batch(
+        "DROP TABLE IF EXISTS telemetry; DROP TABLE IF EXISTS telemetry_rows; DROP TABLE IF EXISTS segment_files",
+    )?;
+    store_origin(&connection, None)?;
+    copy_database(&connection, output_directory)
 }
 
 /// Deletes the copies that interrupted backups have left. A running backup locks its own before it writes to it.
@@ -95,8 +115,8 @@ fn verify_copy(path: &Path, segment_directory: &Path) -> Result<BackupSummary> {
     Ok(BackupSummary { fleet_id, command_count })
 }
 
-/// Copies a database that no process has open, and creates or changes no file beside it.
-fn copy_closed_database(path: &Path, output_directory: &Path) -> Result<NamedTempFile> {
+/// Opens a database that no process has open, and creates or changes no file beside it.
+fn open_closed_database(path: &Path) -> Result<Connection> {
     let log_path = add_suffix(path, "-wal");
     let damage_offset = match File::open(&log_path) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
@@ -109,7 +129,7 @@ fn copy_closed_database(path: &Path, output_directory: &Path) -> Result<NamedTem
             log_path.display()
         );
     }
-    copy_database(&open_without_writing(path)?, output_directory)
+    open_without_writing(path)
 }
 
 /// Copies the journal of a gateway that may start or stop at any time.
@@ -129,7 +149,7 @@ fn copy_journal(data_directory: &Path, output_directory: &Path) -> Result<NamedT
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
             return copy_database(&connection, output_directory);
         }
-        let result = copy_closed_database(&path, output_directory);
+        let result = open_closed_database(&path).and_then(|connection| copy_database(&connection, output_directory));
         if read_file_versions() == file_versions {
             return result;
         }
@@ -137,8 +157,7 @@ fn copy_journal(data_directory: &Path, output_directory: &Path) -> Result<NamedT
 }
 
 /// Version 1 has no table for it.
-fn store_origin(path: &Path, gateway_index: Option<usize>) -> Result<()> {
-    let connection = open_connection(path)?;
+fn store_origin(connection: &Connection, gateway_index: Option<usize>) -> Result<()> {
     if connection.table_exists(None, "replica_state")? {
         connection.execute("DELETE FROM replica_state WHERE number = ?", [GATEWAY_INDEX_ROW])?;
         if let Some(origin) = gateway_index.map(|index| -> OriginRow { (index, None) }) {
@@ -196,13 +215,14 @@ pub fn back_up_journal<'a>(
     let output_directory = backup_path.parent().context("the output path names no file")?;
     remove_abandoned_copies(output_directory);
     let copy = copy_journal(data_directory, output_directory)?;
-    store_origin(copy.path(), Some(gateway_index))?;
+    store_origin(&open_connection(copy.path())?, Some(gateway_index))?;
     let source_directory = get_segment_directory(&data_directory.join(FILE_NAME));
     let complete_copy = || {
         let (summary, mut connection) = (verify_copy(copy.path(), &source_directory)?, open_connection(copy.path())?);
         match segment_directory {
             _ if read_version(&connection)? < VERSION => {}
-            Some(output_directory) => copy_files(&connection, &source_directory, output_directory)?,
+            // One thread leaves the cores and the disk to a running gateway.
+            Some(output_directory) => copy_files(&connection, &source_directory, output_directory, 1)?,
             None => embed_files(&mut connection, &source_directory)?,
         }
         Ok(summary)
@@ -291,16 +311,9 @@ pub fn restore_journal<'a>(
         ensure!(backup_id == stored_id, "the file belongs to fleet {backup_id}; expected {stored_id}");
     }
     let read_backup = || {
-        let (copy, output_directory) =
-            (copy_closed_database(backup_path, data_directory)?, get_segment_directory(&path));
-        store_origin(copy.path(), None)?;
-        let connection = open_connection(copy.path())?;
-        extract_files(&connection, segment_directory, &output_directory)?;
-        connection.execute_batch(
-            "DROP TABLE IF EXISTS telemetry; DROP TABLE IF EXISTS telemetry_rows; DROP TABLE IF EXISTS segment_files",
-        )?;
-        // The dropped tables can be far larger than the rest.
-        let copy = copy_database(&connection, data_directory)?;
+        let (backup, output_directory) = (open_closed_database(backup_path)?, get_segment_directory(&path));
+        let copy = extract_journal(&backup, data_directory)?;
+        extract_files(&backup, segment_directory, &output_directory)?;
         anyhow::Ok((verify_copy(copy.path(), &output_directory)?, copy))
     };
     ensure!(

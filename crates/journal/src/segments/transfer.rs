@@ -2,8 +2,10 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::{panic, thread};
 
 use anyhow::{Result, ensure};
+use gerrow_runtime::files::create_inherited_directory;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,9 @@ use super::files::{FileName, FileWriter, SealedFile};
 use super::{SegmentInfo, list_segments};
 use crate::checksum::{Damage, decode_row, encode_row};
 use crate::is_damage;
+
+/// The hashing of some files then overlaps the `fsync` of others.
+const RESTORE_THREAD_COUNT: usize = 8;
 
 /// The next bytes of `file`.
 #[derive(Serialize, Deserialize)]
@@ -56,24 +61,39 @@ impl FileReceiver {
     }
 }
 
-/// Returns the names of the files of `segments` that `directory` has intact.
-fn list_held_names(directory: &Path, segments: &[SegmentInfo]) -> Result<HashSet<FileName>> {
-    let mut names = HashSet::new();
-    for file in segments.iter().flat_map(SegmentInfo::iter_files) {
-        match file.open_file(directory).and_then(|open| open.verify_digest()) {
-            Ok(()) => _ = names.insert(file.name),
-            Err(error) if is_damage(&error) => {}
-            Err(error) => return Err(error),
+/// Copies `file` unless `output_directory` has it intact.
+fn copy_file(file: SealedFile, directory: &Path, output_directory: &Path) -> Result<()> {
+    match file.open_file(output_directory).and_then(|open| open.verify_digest()) {
+        Err(error) if is_damage(&error) => {
+            let mut receiver = FileReceiver::new(output_directory.to_owned());
+            file.open_file(directory)?.read_chunks(|bytes| receiver.handle_chunk(FileChunk { file, bytes }))
         }
+        result => result,
     }
-    Ok(names)
 }
 
 /// Copies the files of the journal of `connection` that `output_directory` lacks, or has damaged.
-pub fn copy_files(connection: &Connection, directory: &Path, output_directory: &Path) -> Result<()> {
-    let (segments, mut receiver) = (list_segments(connection)?, FileReceiver::new(output_directory.to_owned()));
-    let mut held_names = list_held_names(output_directory, &segments)?;
-    send_files(directory, &segments, &mut held_names, |chunk| receiver.handle_chunk(chunk)).map(drop)
+pub fn copy_files(
+    connection: &Connection,
+    directory: &Path,
+    output_directory: &Path,
+    thread_count: usize,
+) -> Result<()> {
+    let files = Vec::from_iter(list_segments(connection)?.iter().flat_map(SegmentInfo::iter_files));
+    if !files.is_empty() {
+        // Two threads that both create it would conflict.
+        create_inherited_directory(output_directory)?;
+    }
+    let copy_share =
+        |share: &[SealedFile]| share.iter().try_for_each(|&file| copy_file(file, directory, output_directory));
+    let mut shares = files.chunks(files.len().div_ceil(thread_count).max(1));
+    thread::scope(|scope| {
+        let own_share = shares.next().unwrap_or_default();
+        let threads = shares.map(|share| thread::Builder::new().spawn_scoped(scope, || copy_share(share)));
+        let threads = threads.collect::<Result<Vec<_>, _>>()?;
+        copy_share(own_share)?;
+        threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
+    })
 }
 
 /// Stores the files of `backup` in a table, which no live journal has.
@@ -103,7 +123,7 @@ pub fn extract_files(backup: &Connection, directory: Option<&Path>, output_direc
     } else if let Some(directory) = directory
         && lacks_embedded_files(backup)?
     {
-        copy_files(backup, directory, output_directory)?;
+        copy_files(backup, directory, output_directory, RESTORE_THREAD_COUNT)?;
     }
     Ok(())
 }
