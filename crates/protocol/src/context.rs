@@ -37,6 +37,9 @@ pub trait Machine {
     }
 
     fn create_report(&self, frame: Frame) -> RoleReport;
+
+    /// Adds what the next frame will use of the role's heap.
+    fn list_heap(&self, _set: &mut crate::WorkingSet) {}
 }
 
 /// What every onboard process has, whatever its role.

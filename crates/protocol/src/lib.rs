@@ -34,12 +34,14 @@ mod tables;
 mod tests;
 pub mod wire;
 mod withdrawals;
+mod working_set;
 
 pub use channel::{FailureCounter, LawRun, ResetFailure, RunStore};
 pub use clock::MonotonicTime;
 pub use controller::decode_stored_entry;
 pub use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 pub use onboard::OnboardNode;
+pub use working_set::WorkingSet;
 
 /// P3: a command executes at most this many frames after the frame to which it is bound.
 pub const EXECUTION_WINDOW_FRAMES: u64 = 5;

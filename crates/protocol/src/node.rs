@@ -38,6 +38,11 @@ pub trait Node {
 
     /// Records what is still unrecorded, before an orderly exit.
     fn shut_down(&mut self, _now_ns: i64, _outbox: &mut Outbox) {}
+
+    /// Adds the memory that the next wake-up will probably use.
+    fn list_working_set(&self, set: &mut crate::WorkingSet) {
+        set.add_value(self);
+    }
 }
 
 /// When a node must be polled again, besides on a prompt datagram.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use gerrow_law::Law;
 use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Role};
 
+use crate::WorkingSet;
 use crate::actuator::DiscreteActuator;
 use crate::channel::{Channel, FailureCounter, LateFailures, ResetGuard, RunStore};
 use crate::clock::{ClockOutput, FrameClock};
@@ -40,6 +41,16 @@ enum AnyMachine {
 
 impl AnyMachine {
     fn as_machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Channel(machine) => machine,
+            Self::Controller(machine) => machine,
+            Self::Sensor(machine) => machine,
+            Self::Lane(machine) => machine,
+            Self::DiscreteActuator(machine) => machine,
+        }
+    }
+
+    fn get_machine(&self) -> &dyn Machine {
         match self {
             Self::Channel(machine) => machine,
             Self::Controller(machine) => machine,
@@ -268,6 +279,16 @@ impl Node for OnboardNode {
             self.is_storage_failing = is_active;
         }
         self.observer.set_own_condition(condition, is_active);
+    }
+
+    fn list_working_set(&self, set: &mut WorkingSet) {
+        let machine = self.machine.get_machine();
+        set.add_other_fields(self, &self.machine);
+        set.add_value(machine);
+        machine.list_heap(set);
+        if let AnyMachine::Channel(_) = self.machine {
+            set.add_value(&*self.endpoint.law);
+        }
     }
 
     fn replace_keys(&mut self, keys: &KeyRing) {

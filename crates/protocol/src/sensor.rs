@@ -108,6 +108,10 @@ impl Machine for Sensor {
         }
     }
 
+    fn list_heap(&self, set: &mut crate::WorkingSet) {
+        set.add_value(&*self.driver);
+    }
+
     fn create_report(&self, _frame: Frame) -> RoleReport {
         RoleReport::Sensor {
             is_invalid: self.sample.as_ref().is_some_and(|sample| Some(sample.frame) == self.last_invalid_frame),

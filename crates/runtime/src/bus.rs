@@ -128,6 +128,11 @@ impl Bus {
         self.replace_filter();
     }
 
+    pub(crate) fn list_heap(&self, set: &mut gerrow_protocol::WorkingSet) {
+        set.add_value(&*self.prompt);
+        self.batch.list_heap(set);
+    }
+
     pub(crate) fn watch_descriptor(&mut self, device: OwnedFd) {
         self.device = Some(device);
     }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
+use gerrow_law::Law;
 use gerrow_law::driver::{DiscreteDriver, StorageHealth, SurfaceReport, SurfacesDriver};
+use gerrow_protocol::WorkingSet;
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::message::Condition;
 use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
@@ -17,11 +19,14 @@ use signal_hook::consts::{SIGCONT, SIGTERM};
 
 use crate::clock::read_monotonic_ns;
 use crate::recorder::Recorder;
-use crate::system::prefetch_value;
+use crate::system::{prefetch_range, prefetch_value};
 use crate::{Bus, Router, Routes, Storage, UpdateChannel, watchdog};
 
 /// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
 const MAX_BATCH_COUNT: usize = 1024;
+
+/// The stack that a wake-up uses below [`EventLoop::run_node`], mostly for messages and records.
+const STACK_BYTES: usize = 10 << 10;
 
 /// An actuator's connection to its device.
 pub enum ActuatorDriver {
@@ -40,6 +45,10 @@ pub struct EventLoop {
     surface_reports: Vec<SurfaceReport>,
     is_terminated: Arc<AtomicBool>,
     updates: Option<UpdateChannel>,
+    /// The law, if the node runs it.
+    law: Option<Arc<dyn Law>>,
+    /// The sizes of the last outbox: its actions and its bytes.
+    outbox_lengths: (usize, usize),
 }
 
 impl EventLoop {
@@ -74,6 +83,8 @@ impl EventLoop {
                 surface_reports: Vec::new(),
                 is_terminated,
                 updates: None,
+                law: None,
+                outbox_lengths: (0, 0),
             },
             entries,
         ))
@@ -82,6 +93,11 @@ impl EventLoop {
     /// Each update is a [`KeyRing`] and [`Routes`].
     pub fn follow_updates(&mut self, updates: UpdateChannel) {
         self.updates = Some(updates);
+    }
+
+    /// Makes each wake-up prefetch `law`, which the node may know only through a wrapper.
+    pub fn prefetch_law(&mut self, law: Arc<dyn Law>) {
+        self.law = Some(law);
     }
 
     /// Appends `entries` to the process's file, before any write of its node.
@@ -96,18 +112,40 @@ impl EventLoop {
             self.storage.start_writer()?;
         }
         watchdog::limit_realtime_work().context("cannot create the watchdog's timers; raise `ulimit -i`")?;
+        let mut working_set = WorkingSet::default();
         while !self.is_terminated.load(Ordering::Relaxed) {
             let wakeup = self.handle_wakeup(node, finish_actions)?;
-            let ring_words = self.recorder.get_ring().get_hot_words();
+            working_set.clear_ranges();
+            self.list_working_set(node, &mut working_set);
             watchdog::end_work();
             self.bus.wait_for_input(wakeup);
-            ring_words.into_iter().for_each(prefetch_value);
+            prefetch_value(&working_set);
             prefetch_value(&self);
-            prefetch_value(node);
+            working_set.get_ranges().iter().cloned().for_each(prefetch_range);
         }
         let now_ns = read_monotonic_ns();
         node.shut_down(now_ns, &mut self.outbox);
         self.perform_actions(now_ns, node, finish_actions)
+    }
+
+    /// Lists the memory of the next wake-up, roughly in the order of its use.
+    #[inline(never)]
+    fn list_working_set(&self, node: &impl Node, set: &mut WorkingSet) {
+        watchdog::list_statics(set);
+        set.add_value(&*self.is_terminated);
+        self.bus.list_heap(set);
+        self.recorder.list_heap(set);
+        self.storage.list_heap(set);
+        // A local variable of this function is just below the frame of its caller.
+        let stack_marker = 0_u8;
+        set.add_range((&raw const stack_marker).addr() - STACK_BYTES, STACK_BYTES);
+        node.list_working_set(set);
+        set.add_buffer(&self.outbox.actions, self.outbox_lengths.0);
+        set.add_buffer(&self.outbox.bytes, self.outbox_lengths.1);
+        self.law.iter().for_each(|law| set.add_value(&**law));
+        if let Some(ActuatorDriver::Surfaces(driver)) = &self.driver {
+            set.add_value(&**driver);
+        }
     }
 
     fn handle_wakeup<N: Node>(
@@ -212,6 +250,7 @@ impl EventLoop {
             }
         }
         self.bus.send_datagrams(&self.outbox);
+        self.outbox_lengths = (self.outbox.actions.len(), self.outbox.bytes.len());
         self.outbox.clear();
         finish_actions(node);
         Ok(())

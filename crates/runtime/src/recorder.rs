@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
-use gerrow_protocol::{FailureCounter, LawRun, ResetFailure, RunStore};
+use gerrow_protocol::{FailureCounter, LawRun, ResetFailure, RunStore, WorkingSet};
 use gerrow_record::{Event, Frame, Note, Process, encode_entry};
 
 use crate::Mailbox;
@@ -211,13 +211,6 @@ impl Ring {
         self.memory[TAIL].store(head, Release);
     }
 
-    /// Returns the words that the next event will touch, and those that announce a message.
-    pub(crate) fn get_hot_words(&self) -> [&[AtomicU64]; 2] {
-        let data = &self.memory[HEADER_WORDS..];
-        let next = &data[(self.memory[HEAD].load(Relaxed) % data.len() as u64) as usize..];
-        [&self.memory[..=MAILBOX], &next[..next.len().min(32)]]
-    }
-
     /// Returns every data word once, starting at `position`.
     fn iter_words(&self, position: u64) -> impl Iterator<Item = &AtomicU64> {
         let data = &self.memory[HEADER_WORDS..];
@@ -256,6 +249,15 @@ impl Recorder {
 
     pub fn get_ring(&self) -> &Ring {
         &self.ring
+    }
+
+    /// Adds the memory that another event like the last would use, and the words that announce a message.
+    pub(crate) fn list_heap(&self, set: &mut WorkingSet) {
+        let (memory, byte_count) = (&self.ring.memory, self.buffer.len() + 64);
+        set.add_value(&memory[..=MAILBOX]);
+        set.add_buffer(&self.buffer, byte_count);
+        let next_word = self.ring.iter_words(memory[HEAD].load(Relaxed)).next();
+        next_word.inspect(|&word| set.add_range(std::ptr::from_ref(word).addr(), byte_count));
     }
 
     /// Writes `event`, or counts it as dropped if the ring is full. `time_ns` is the host's monotonic time.

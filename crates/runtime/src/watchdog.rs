@@ -49,6 +49,11 @@ pub fn limit_realtime_work() -> io::Result<()> {
     Ok(())
 }
 
+pub(crate) fn list_statics(set: &mut gerrow_protocol::WorkingSet) {
+    set.add_value(&RING);
+    set.add_value(&LIMITER);
+}
+
 /// The main thread calls this when it wakes.
 pub fn begin_work(now_ns: i64) {
     if let Some(ring) = RING.get() {

@@ -146,6 +146,9 @@ impl OnboardProcess<'_> {
         let (mut event_loop, mut stored_entries) =
             EventLoop::new(launch.aircraft, bus, drivers.actuator, recorder, &launch.data_directory)?;
         event_loop.follow_updates(updates);
+        if Process::CHANNELS.contains(&launch.process) {
+            event_loop.prefetch_law(Arc::clone(law));
+        }
         if Process::CONTROLLERS.contains(&launch.process) {
             let actuator_entries = read_actuator_entries(&launch.data_directory, &stored_entries, &membership.keys);
             event_loop.import_entries(&actuator_entries)?;

@@ -474,6 +474,11 @@ impl Machine for Channel {
         context.wake_in_frame(frame + 1, FRAME_NS / 2);
     }
 
+    fn list_heap(&self, set: &mut crate::WorkingSet) {
+        set.add_buffer(&self.attempts, 1);
+        self.parents.states.list_heap(self.frame + 1, set);
+    }
+
     fn create_report(&self, frame: Frame) -> RoleReport {
         let epoch = self.parents.lanes.get_lock().map(|lock| lock.get_epoch());
         let failed_epoch = self.failed_epoch.filter(|_| self.failed_epoch == epoch);

@@ -7,6 +7,7 @@ use gerrow_record::Frame;
 use smallvec::SmallVec;
 
 use super::states::MAX_PARENT_AGE_FRAMES;
+use crate::WorkingSet;
 use crate::message::SampleDigest;
 
 /// From the oldest parent to the next frame.
@@ -37,6 +38,11 @@ impl SampleHistory {
             candidates.push(Candidate { sensor, channel, values: values.clone() });
         }
         is_new
+    }
+
+    /// Adds the memory for the samples of `frame`.
+    pub fn list_heap(&self, frame: Frame, set: &mut WorkingSet) {
+        set.add_value(&self.0[frame.0 as usize % FRAME_COUNT]);
     }
 
     pub fn find_samples(&self, frame: Frame, expected: SampleDigest) -> Option<Samples> {

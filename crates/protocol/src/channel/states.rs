@@ -11,10 +11,10 @@ use gerrow_law::{Law, LawError, ResetBase, RetainedState, Samples, SettingWords,
 use gerrow_record::{Digest, Epoch, Frame};
 
 use super::sample_history::SampleHistory;
-use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::keys::hash_bytes;
 use crate::message::{Derivation, FrameInputs, FrameRecord, SampleDigest};
 use crate::tables::TableStore;
+use crate::{SAFE_STATE_MISSED_FRAMES, WorkingSet};
 
 /// P5: after a longer gap the surface has the safe output, so the next record is a reset and needs no state.
 pub const MAX_PARENT_AGE_FRAMES: u64 = SAFE_STATE_MISSED_FRAMES + 1;
@@ -139,6 +139,23 @@ impl StateCache {
 
     pub fn get_computed(&self, digest: Digest) -> Option<&Computed> {
         self.find_computed(|computed| computed.digest == digest)
+    }
+
+    /// Adds what the computation of `frame` uses: the newest record, the oldest, and the key of each other one.
+    pub fn list_heap(&self, frame: Frame, set: &mut WorkingSet) {
+        self.samples.list_heap(frame, set);
+        for computed in self.computed.front().into_iter().chain(self.computed.back()) {
+            set.add_value(computed);
+            set.add_value(&*computed.state);
+        }
+        for computed in self.computed.iter().skip(1) {
+            set.add_value(&computed.digest);
+            set.add_value(&computed.record.frame);
+        }
+        if let Some(newest) = self.computed.front() {
+            // The deque's slot for the next record, unless it wraps around.
+            set.add_range(std::ptr::from_ref(newest).addr() - size_of::<Computed>(), size_of::<Computed>());
+        }
     }
 
     pub fn take_state_buffer(&mut self) -> Vec<u8> {

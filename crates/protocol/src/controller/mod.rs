@@ -180,6 +180,10 @@ impl Machine for Controller {
         self.tables.poll(self.lanes.get_lock(), std::iter::empty(), context);
     }
 
+    fn list_heap(&self, set: &mut crate::WorkingSet) {
+        self.tallies.iter().for_each(|tally| set.add_buffer(&tally.candidates, 1));
+    }
+
     fn create_report(&self, _frame: Frame) -> RoleReport {
         let excluded_channels = (0..3).map(|channel| u8::from(self.exclusions.is_excluded(channel)) << channel).sum();
         let (head_sequences, lacks_parents) = (self.commands.log.head_sequences, self.commands.log.lacks_parents());

@@ -167,6 +167,10 @@ impl Storage {
         *self.completions.health.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub(crate) fn list_heap(&self, set: &mut gerrow_protocol::WorkingSet) {
+        set.add_value(&*self.completions);
+    }
+
     /// Returns whether the file was damaged when it was opened.
     pub fn was_damaged(&self) -> bool {
         self.was_damaged

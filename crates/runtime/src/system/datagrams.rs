@@ -65,6 +65,14 @@ impl ReceiveBatch {
         unsafe { &*self.slots }
     }
 
+    /// Adds the memory that another batch like the current one would use.
+    pub fn list_heap(&self, set: &mut gerrow_protocol::WorkingSet) {
+        let (slots, slot_count) = (self.get_slots(), BATCH_DATAGRAMS.min(self.datagram_count + 1));
+        set.add_value(&slots.headers[..slot_count]);
+        set.add_value(&slots.parts[..slot_count]);
+        self.iter_datagrams().take(4).for_each(|(_, datagram)| set.add_value(datagram));
+    }
+
     pub fn clear_datagrams(&mut self) {
         (self.datagram_count, self.awaited_count) = (0, 0);
     }

@@ -17,7 +17,7 @@ mod timers;
 pub use datagrams::ReceiveBatch;
 pub use executable::{Executable, prefault_executable, spawn_with_fixed_layout};
 pub use fault_signals::{ignore_sent_fault_signals, take_sent_fault_signals};
-pub use memory::prefetch_value;
+pub use memory::{prefetch_range, prefetch_value};
 pub use name_lookup::restrict_name_lookup;
 pub use port_groups::deliver_to_first_socket;
 pub use processes::{

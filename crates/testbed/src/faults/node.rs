@@ -5,6 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use gerrow_law::Law;
+use gerrow_protocol::WorkingSet;
 use gerrow_protocol::config::NodeConfig;
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::message::Condition;
@@ -163,6 +164,11 @@ impl<N: Node> Node for FaultyNode<N> {
 
     fn set_condition(&mut self, condition: Condition, is_active: bool) {
         self.inner.set_condition(condition, is_active);
+    }
+
+    fn list_working_set(&self, set: &mut WorkingSet) {
+        set.add_other_fields(self, &self.inner);
+        self.inner.list_working_set(set);
     }
 
     fn replace_keys(&mut self, keys: &KeyRing) {

@@ -4,9 +4,9 @@ use std::borrow::{Borrow, BorrowMut};
 
 use gerrow_fleet::supervisor::{Executor, FlightExecutor, GatewayProcess, Launch, OnboardProcess};
 use gerrow_gateway::UplinkNode;
-use gerrow_protocol::OnboardNode;
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::node::{DiscreteReply, LogReply, Node, Outbox, SurfaceReport, Wakeup};
+use gerrow_protocol::{OnboardNode, WorkingSet};
 use gerrow_record::{Process, ProcessSet};
 use gerrow_relay::Direction;
 use gerrow_runtime::Mailbox;
@@ -124,6 +124,11 @@ impl<N: Node> Node for ScenarioNode<N> {
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
         self.refresh_faults(now_ns).handle_device_reply(now_ns, reply, outbox);
+    }
+
+    fn list_working_set(&self, set: &mut WorkingSet) {
+        set.add_other_fields(self, &self.inner);
+        self.inner.list_working_set(set);
     }
 
     fn replace_keys(&mut self, keys: &KeyRing) {
