@@ -32,3 +32,29 @@ fn supervised_processes_map_no_file_on_disk() {
         assert!(memory_map.lines().all(|line| !line.contains(" /") || is_in_memory(line)), "{memory_map}");
     }
 }
+
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+mod layout {
+    const HUGE_PAGE_BYTES: u64 = 2 << 20;
+    const PT_LOAD: u64 = 1;
+    const PT_GNU_RELRO: u64 = 0x6474_e552;
+
+    /// Returns the file offset, the address and the size of the first ELF segment of `segment_type`.
+    fn find_segment(file: &[u8], segment_type: u64) -> [u64; 3] {
+        let read_number = |offset: u64, byte_count: usize| {
+            file[offset as usize..][..byte_count].iter().rfold(0, |number, &byte| number << 8 | u64::from(byte))
+        };
+        let mut headers = (0..read_number(56, 2)).map(|index| read_number(32, 8) + index * read_number(54, 2));
+        let header = headers.find(|&header| read_number(header, 4) == segment_type).unwrap();
+        [8, 16, 32].map(|offset| read_number(header + offset, 8))
+    }
+
+    #[test]
+    fn code_and_vtables_fill_whole_huge_pages() {
+        let file = std::fs::read(env!("CARGO_BIN_EXE_gerrow")).unwrap();
+        assert_eq!(find_segment(&file, PT_LOAD).map(|number| number % HUGE_PAGE_BYTES), [0; 3]);
+        let [offset, address, byte_count] = find_segment(&file, PT_GNU_RELRO);
+        assert_eq!([offset % HUGE_PAGE_BYTES, address % HUGE_PAGE_BYTES], [0; 2]);
+        assert!(byte_count > HUGE_PAGE_BYTES, "the read-only data has {byte_count} bytes");
+    }
+}

@@ -6,7 +6,7 @@
 
 #![forbid(unsafe_code)]
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
@@ -32,14 +32,33 @@ pub fn configure_linker() {
     for (name, archives) in ARCHIVES {
         fs::write(directory.join(format!("lib{name}.so")), format!("GROUP({archives})")).expect("OUT_DIR is writable");
     }
-    let add_argument = |argument: &str| println!("cargo::rustc-link-arg-bins={argument}");
-    add_argument(&format!("-L{}", directory.display()));
     // The fixed address also puts the heap under the page tables of the code, which saves 4% of the CPU time.
-    ["-no-pie", "-static", "-Wl,-z,noseparate-code"].into_iter().for_each(add_argument);
+    let mut arguments = vec![format!("-L{}", directory.display())];
+    arguments.extend(["-no-pie", "-static", "-Wl,-z,noseparate-code"].map(String::from));
     // This target uses LLD, which would otherwise offset the code's addresses from its position in the file.
     if env::var("TARGET").is_ok_and(|target| target == "x86_64-unknown-linux-gnu") {
-        add_argument("-Wl,--no-rosegment");
+        arguments.push("-Wl,--no-rosegment".into());
+        let script_path = directory.join("huge_pages.ld");
+        fs::write(&script_path, include_str!("huge_pages.ld")).expect("OUT_DIR is writable");
+        arguments.push(format!("-T{}", script_path.display()));
+        if !can_link_and_run(&directory, &arguments) {
+            arguments.pop();
+        }
     }
+    arguments.iter().for_each(|argument| println!("cargo::rustc-link-arg-bins={argument}"));
+}
+
+/// Returns whether an empty program works with the linker's `arguments`. The user may have chosen another linker than LLD.
+fn can_link_and_run(directory: &Path, arguments: &[String]) -> bool {
+    let (source_path, program_path) = (directory.join("probe.rs"), directory.join("probe"));
+    fs::write(&source_path, "fn main() {}").expect("OUT_DIR is writable");
+    let mut compiler = Command::new(env::var_os("RUSTC").unwrap_or("rustc".into()));
+    compiler.arg(source_path).arg("-o").arg(&program_path);
+    compiler.args(env::var("CARGO_ENCODED_RUSTFLAGS").unwrap_or_default().split_terminator('\x1f'));
+    compiler.args(env::var("RUSTC_LINKER").map(|linker| format!("-Clinker={linker}")));
+    compiler.args(arguments.iter().map(|argument| format!("-Clink-arg={argument}")));
+    let succeeds = |command: &mut Command| command.output().is_ok_and(|output| output.status.success());
+    succeeds(&mut compiler) && succeeds(&mut Command::new(program_path))
 }
 
 fn has_static_libc() -> bool {
