@@ -3,6 +3,8 @@
 //! A new leader's state machines start without any knowledge. The table carries over what the last leader knew, so that
 //! no value goes back (journal/decisions/status-age.md).
 
+use std::sync::Arc;
+
 use gerrow_protocol::message::{FrameRecord, MissedFrames};
 use gerrow_uplink::{AircraftMode, AircraftStatus};
 use serde::{Deserialize, Serialize};
@@ -30,7 +32,7 @@ pub struct TimedStatus {
 
 #[derive(Default)]
 struct Row {
-    latest: Option<TimedStatus>,
+    latest: Option<Arc<TimedStatus>>,
     /// It stays while the aircraft is unreachable.
     newest_record: Option<FrameRecord>,
     /// On a long ground link, the handover lasts until this time.
@@ -85,7 +87,7 @@ impl<'a> StatusRow<'a> {
     /// Returns `current`, or the previous status if this replica's own losses may explain the difference.
     pub fn suppress_unconfirmed_silence(&mut self, current: TimedStatus) -> TimedStatus {
         let (Row { latest, suppression_start_ns, .. }, now_ns) = (&mut *self.row, current.time_ns);
-        let is_unconfirmed = |previous: &&TimedStatus| {
+        let is_unconfirmed = |previous: &&Arc<TimedStatus>| {
             self.reception.has_recent_loss(now_ns) && may_be_caused_by_loss(&previous.status, &current.status)
         };
         let previous = latest.as_ref().filter(is_unconfirmed);
@@ -97,7 +99,7 @@ impl<'a> StatusRow<'a> {
     }
 
     /// Takes a status of this replica's state machine. Returns the status to show, if there is a new one.
-    pub fn observe_own_status(self, mut current: TimedStatus) -> Option<&'a TimedStatus> {
+    pub fn observe_own_status(self, mut current: TimedStatus) -> Option<&'a Arc<TimedStatus>> {
         let row = &mut *self.row;
         let has_answer = current.status.processes.iter().any(|process| process.age_ns.is_some());
         if !has_answer && current.time_ns < self.handover_end_ns + UNREACHABLE_DELAY_NS {
@@ -121,7 +123,7 @@ impl<'a> StatusRow<'a> {
     }
 
     /// Returns the status to show, unless a later one is known.
-    pub fn observe_status(self, mut current: TimedStatus) -> Option<&'a TimedStatus> {
+    pub fn observe_status(self, mut current: TimedStatus) -> Option<&'a Arc<TimedStatus>> {
         let Row { latest, newest_record, .. } = self.row;
         if latest.as_ref().is_some_and(|latest| latest.time_ns > current.time_ns) {
             return None;
@@ -133,12 +135,13 @@ impl<'a> StatusRow<'a> {
                 let is_past = |now_ns: i64| newest.frame.get_start_ns() < now_ns.saturating_add(MAX_RECORD_LEAD_NS);
                 newest.frame > record.frame && frame_time_ns.is_none_or(is_past)
             };
-            if let Some(newest) = newest_record.take().filter(is_later) {
-                *record = newest;
+            if let Some(newest) = newest_record.as_ref().filter(|newest| is_later(newest)) {
+                record.clone_from(newest);
+            } else {
+                *newest_record = Some(record.clone());
             }
-            *newest_record = Some(record.clone());
         }
-        Some(latest.insert(current))
+        Some(latest.insert(Arc::new(current)))
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use gerrow_journal::read_unix_time_ms;
 use gerrow_journal::replication::TelemetryRequest;
-use gerrow_journal::telemetry::{Columns, RETENTION_S, ReadErrorPolicy, Row, Writer, create_point, read_fleet_rows};
+use gerrow_journal::telemetry::{Columns, RETENTION_S, ReadErrorPolicy, Row, Writer, read_fleet_rows};
 use gerrow_runtime::print_warning;
 
 use crate::Gateway;
@@ -38,7 +38,7 @@ pub async fn store_telemetry(gateway: Gateway, directory: PathBuf) {
     let (coverage, mut stored_seconds) = (gateway.get_group().get_telemetry_coverage(), 0..0);
     loop {
         let (now_ms, aircraft) = (wait_for_next_second().await, gateway.get_aircraft_range());
-        let points = aircraft.clone().map(|aircraft| create_point(gateway.get_aircraft_detail(aircraft).ok()?, now_ms));
+        let points = aircraft.clone().map(|aircraft| gateway.create_telemetry_point(aircraft, now_ms));
         let result =
             run_blocking(|| writer.write_row(&Row::new(now_ms / 1000, aircraft, columns.clone(), points))).await;
         run_blocking(|| gateway.update_positions()).await;

@@ -23,8 +23,8 @@ use rustix::fs::SeekFrom;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+pub use crate::telemetry_columns::Columns;
 use crate::telemetry_columns::verify_point;
-pub use crate::telemetry_columns::{Columns, create_point};
 
 pub const RETENTION_S: u64 = 24 * 3600;
 const SEGMENT_S: u64 = 3600;

@@ -2,7 +2,7 @@
 //!
 //! A point is little-endian: the milliseconds from the second's start, each column, and a checksum. An absent point is zeros.
 
-use gerrow_api::{AircraftDetail, NamedValues, Position, TelemetryPoint};
+use gerrow_api::{NamedValues, Position, TelemetryPoint};
 use gerrow_law::driver::SignalType;
 use gerrow_law::{Field, LawDescription, SignalRole, widen_decimal};
 use serde::{Deserialize, Serialize};
@@ -27,19 +27,6 @@ enum Column {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Columns(Vec<Column>);
-
-pub fn create_point(detail: AircraftDetail, now_ms: u64) -> Option<TelemetryPoint> {
-    let settings = serde_json::to_value(detail.summary.setpoints).ok()?;
-    let numbers =
-        settings.as_object().into_iter().flatten().filter_map(|(name, value)| Some((name.clone(), value.as_f64()?)));
-    Some(TelemetryPoint {
-        time_unix_ms: now_ms.saturating_sub(detail.sample_age_ms?),
-        samples: detail.samples,
-        setpoints: numbers.collect(),
-        telemetry: detail.telemetry,
-        position: detail.navigation.position,
-    })
-}
 
 impl Columns {
     /// Returns those of segment versions 1 and 2.

@@ -79,6 +79,11 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     }
 }
 
+/// Appends the postcard encoding of `value` to `bytes`.
+pub fn append_encoding(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appender(bytes)).expect("encoding to a vector can't fail");
+}
+
 /// Encodes and decodes the datagrams of one process.
 #[derive(Clone, Debug)]
 pub struct Codec {

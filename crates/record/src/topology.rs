@@ -56,7 +56,8 @@ impl Topology {
 
     /// Returns the processes that make up `actuator`: all lanes for `actuator:surfaces`, and otherwise itself.
     pub fn iter_actuator_processes(self, actuator: Process) -> impl Iterator<Item = Process> + Clone {
-        self.iter_onboard().filter(move |process| process.get_name() == actuator.get_name())
+        let is_lane = |process: Process| process.get_lane().is_some();
+        self.iter_onboard().filter(move |process| *process == actuator || is_lane(*process) && is_lane(actuator))
     }
 }
 

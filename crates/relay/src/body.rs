@@ -46,7 +46,7 @@ pub struct RelayBody<'a> {
 }
 
 pub fn append_value(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, bytes).expect("encoding to a vector can't fail");
+    gerrow_protocol::wire::append_encoding(bytes, value);
 }
 
 pub fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {

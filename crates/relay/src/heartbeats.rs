@@ -2,12 +2,13 @@
 //!
 //! A heartbeat in which only the time and the counter have changed takes 10 or 11 bytes, 8 of which are the start of its tag.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use gerrow_protocol::config::Fingerprint;
 use gerrow_protocol::keys::{KeyRing, Tag};
 use gerrow_protocol::message::{HEARTBEAT_TIME_UNIT_NS, Message};
-use gerrow_protocol::wire::{Header, WIRE_VERSION};
+use gerrow_protocol::wire::{Header, MAX_DATAGRAM_BYTES, WIRE_VERSION};
 use gerrow_record::Process;
 
 use crate::body::{append_value, take_value};
@@ -28,14 +29,14 @@ const _: () = assert!(Process::PEER_COUNT <= HAS_STATE_PATCH as usize);
 
 /// A heartbeat's datagram, split by how often its parts change.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct HeartbeatParts {
+pub struct HeartbeatParts<Bytes = Arc<[u8]>> {
     pub sender: Process,
     /// In units of [`HEARTBEAT_TIME_UNIT_NS`].
     time: i64,
     counter: u64,
     /// The fingerprint, the message's variant, and the fields between the counter and the report.
-    state: Arc<[u8]>,
-    report: Arc<[u8]>,
+    state: Bytes,
+    report: Bytes,
     short_tag: [u8; SHORT_TAG_BYTES],
 }
 
@@ -63,21 +64,25 @@ impl HeartbeatParts {
             short_tag: *tag.first_chunk()?,
         })
     }
+}
 
+impl<Bytes> HeartbeatParts<Bytes> {
     pub fn get_sent_ns(&self) -> i64 {
         self.time.wrapping_mul(HEARTBEAT_TIME_UNIT_NS)
     }
+}
 
+impl HeartbeatParts<&[u8]> {
     /// Replaces `datagram` with the heartbeat's, and returns whether its sender has tagged it. `keys` are the gateway's.
     pub fn restore_datagram(&self, keys: &KeyRing, datagram: &mut Vec<u8>) -> bool {
-        let (mut fields, sender) = (&*self.state, self.sender);
+        let (mut fields, sender) = (self.state, self.sender);
         let Some((fingerprint, variant)) = take_value::<(Fingerprint, u8)>(&mut fields) else { return false };
         let (aircraft, sent_ns) = (keys.get_aircraft(), self.get_sent_ns());
         let header = Header { version: WIRE_VERSION, aircraft, sender, fingerprint, sent_ns };
         datagram.clear();
         append_value(datagram, &(header, variant, self.counter));
         datagram.extend_from_slice(fields);
-        datagram.extend_from_slice(&self.report);
+        datagram.extend_from_slice(self.report);
         let is_match = |expected: &Tag| {
             let mut tag = *expected;
             tag.0[..SHORT_TAG_BYTES].copy_from_slice(&self.short_tag);
@@ -89,15 +94,15 @@ impl HeartbeatParts {
     }
 }
 
-fn find_base<'a>(baseline: &'a [HeartbeatParts], sender: Process, previous: &'a HeartbeatParts) -> &'a HeartbeatParts {
-    baseline.iter().find(|base| base.sender == sender).unwrap_or(previous)
+fn find_base<Bytes>(baseline: &[HeartbeatParts<Bytes>], sender: Process) -> Option<&HeartbeatParts<Bytes>> {
+    baseline.iter().find(|base| base.sender == sender)
 }
 
 pub fn encode_heartbeats(baseline: &[HeartbeatParts], heartbeats: &[HeartbeatParts]) -> Vec<u8> {
     let (mut bytes, empty, mut previous_step) = (Vec::new(), HeartbeatParts::default(), 0);
     let mut previous = baseline.first().unwrap_or(&empty);
     for heartbeat in heartbeats {
-        let (base, flags_index) = (find_base(baseline, heartbeat.sender, previous), bytes.len());
+        let (base, flags_index) = (find_base(baseline, heartbeat.sender).unwrap_or(previous), bytes.len());
         let sender_index = heartbeat.sender.get_index() as u8;
         append_value(&mut bytes, &(sender_index, heartbeat.time.wrapping_sub(previous.time), heartbeat.short_tag));
         let step = heartbeat.counter.wrapping_sub(base.counter) as i64;
@@ -126,26 +131,77 @@ pub fn encode_heartbeats(baseline: &[HeartbeatParts], heartbeats: &[HeartbeatPar
     bytes
 }
 
-pub fn decode_heartbeats(baseline: &[HeartbeatParts], mut bytes: &[u8]) -> Option<Vec<HeartbeatParts>> {
-    let (mut heartbeats, empty, mut step) = (Vec::with_capacity(bytes.len() / 10), HeartbeatParts::default(), 0_i64);
-    while !bytes.is_empty() && heartbeats.len() < MAX_PACKET_DATAGRAMS {
-        let (flags, time_step, short_tag): (u8, i64, _) = take_value(&mut bytes)?;
-        let sender = Process::from_index((flags % HAS_STATE_PATCH).into()).filter(|sender| sender.is_onboard())?;
-        let previous = heartbeats.last().or(baseline.first()).unwrap_or(&empty);
-        let base = find_base(baseline, sender, previous);
-        if flags & REPEATS_COUNTER_STEP == 0 {
-            step = take_value(&mut bytes)?;
-        }
-        let mut decode_part = |flag: u8, base: &Arc<[u8]>| {
-            if flags & flag == 0 { Some(Arc::clone(base)) } else { apply_patch(&mut bytes, base).map(Arc::from) }
-        };
-        let state = decode_part(HAS_STATE_PATCH, &base.state)?;
-        let report = decode_part(
-            HAS_REPORT_PATCH,
-            if flags & USES_PREVIOUS_REPORT == 0 { &base.report } else { &previous.report },
-        )?;
-        let (time, counter) = (previous.time.wrapping_add(time_step), base.counter.wrapping_add_signed(step));
-        heartbeats.push(HeartbeatParts { sender, time, counter, state, report, short_tag });
+/// The decoded heartbeats of one packet. Their bytes are contiguous, since a baseline is no longer in the cache at its next use.
+#[derive(Default)]
+pub struct HeartbeatList {
+    /// With ranges of `states` and `reports`.
+    entries: Vec<HeartbeatParts<Range<u16>>>,
+    states: Vec<u8>,
+    reports: Vec<u8>,
+}
+
+const _: () = assert!(MAX_PACKET_DATAGRAMS * MAX_DATAGRAM_BYTES <= u16::MAX as usize);
+
+fn get_bytes<'a>(buffer: &'a [u8], range: &Range<u16>) -> &'a [u8] {
+    &buffer[range.start.into()..range.end.into()]
+}
+
+/// Appends a part to `buffer`, and returns its range. Its base is in `base_buffer`, or in `buffer` if that is `None`.
+fn decode_part(
+    buffer: &mut Vec<u8>,
+    (base_buffer, base_range): (Option<&[u8]>, &Range<u16>),
+    patch: Option<&mut &[u8]>,
+) -> Option<Range<u16>> {
+    let start = buffer.len() as u16;
+    match (patch, base_buffer) {
+        (None, None) => return Some(base_range.clone()),
+        (None, Some(base_buffer)) => buffer.extend_from_slice(get_bytes(base_buffer, base_range)),
+        (Some(patch), _) => buffer.extend(apply_patch(patch, get_bytes(base_buffer.unwrap_or(buffer), base_range))?),
     }
-    Some(heartbeats)
+    Some(start..buffer.len() as u16)
+}
+
+impl HeartbeatList {
+    /// Reverses [`encode_heartbeats`].
+    pub fn decode_heartbeats(baseline: &Self, mut bytes: &[u8]) -> Option<Self> {
+        if bytes.is_empty() {
+            return Some(Self::default());
+        }
+        // They hold the heartbeats of all processes of the reference aircraft.
+        let (mut states, mut reports) = (Vec::with_capacity(1024), Vec::with_capacity(1024));
+        let (mut entries, empty, mut step) =
+            (Vec::with_capacity(Process::PEER_COUNT), HeartbeatParts::default(), 0_i64);
+        while !bytes.is_empty() && entries.len() < MAX_PACKET_DATAGRAMS {
+            let (flags, time_step, short_tag): (u8, i64, _) = take_value(&mut bytes)?;
+            let sender = Process::from_index((flags % HAS_STATE_PATCH).into()).filter(|sender| sender.is_onboard())?;
+            // Each is an entry, with the baseline if that has its bytes.
+            let previous = match entries.last() {
+                Some(last) => (last, None),
+                None => (baseline.entries.first().unwrap_or(&empty), Some(baseline)),
+            };
+            let base = find_base(&baseline.entries, sender).map_or(previous, |base| (base, Some(baseline)));
+            if flags & REPEATS_COUNTER_STEP == 0 {
+                step = take_value(&mut bytes)?;
+            }
+            let state_base = (base.1.map(|list| &list.states[..]), &base.0.state);
+            let state = decode_part(&mut states, state_base, (flags & HAS_STATE_PATCH != 0).then_some(&mut bytes))?;
+            let (entry, list) = if flags & USES_PREVIOUS_REPORT == 0 { base } else { previous };
+            let report_base = (list.map(|list| &list.reports[..]), &entry.report);
+            let report = decode_part(&mut reports, report_base, (flags & HAS_REPORT_PATCH != 0).then_some(&mut bytes))?;
+            let (time, counter) = (previous.0.time.wrapping_add(time_step), base.0.counter.wrapping_add_signed(step));
+            entries.push(HeartbeatParts { sender, time, counter, state, report, short_tag });
+        }
+        Some(Self { entries, states, reports })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn iter_heartbeats(&self) -> impl Iterator<Item = HeartbeatParts<&[u8]>> {
+        self.entries.iter().map(|&HeartbeatParts { sender, time, counter, ref state, ref report, short_tag }| {
+            let (state, report) = (get_bytes(&self.states, state), get_bytes(&self.reports, report));
+            HeartbeatParts { sender, time, counter, state, report, short_tag }
+        })
+    }
 }

@@ -6,6 +6,7 @@
 use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use smallvec::SmallVec;
 
 use crate::body::{append_value, take_value};
 
@@ -140,10 +141,10 @@ impl Sealer {
 /// Decrypts the packets of one sender ID, each at most once.
 pub(crate) struct Opener {
     pub sender_id: u64,
-    ciphers: Vec<LessSafeKey>,
+    ciphers: SmallVec<[LessSafeKey; 1]>,
     pub highest_number: u64,
     /// A ring with a bit for each of the latest [`REPLAY_WINDOW_PACKETS`] numbers.
-    received_bits: Box<[u64; REPLAY_WINDOW_PACKETS as usize / 64]>,
+    received_bits: [u64; REPLAY_WINDOW_PACKETS as usize / 64],
 }
 
 /// Returns the word index and the mask of the packet `number` in [`Opener::received_bits`].
@@ -153,7 +154,7 @@ fn locate_bit(number: u64) -> (usize, u64) {
 
 impl Opener {
     pub fn new(keys: &LinkKeys, sender_id: u64) -> Self {
-        let mut opener = Self { sender_id, ciphers: Vec::new(), highest_number: 0, received_bits: Box::new([0; _]) };
+        let mut opener = Self { sender_id, ciphers: SmallVec::new(), highest_number: 0, received_bits: [0; _] };
         // No packet has the number 0.
         opener.received_bits[0] = 1;
         opener.replace_keys(keys);

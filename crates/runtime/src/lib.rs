@@ -26,5 +26,5 @@ pub use muting::{RateLimiter, get_source_index};
 pub use router::{Endpoint, Peers, RelayAddresses, Router, Routes};
 pub use socket::DatagramSocket;
 pub use storage::Storage;
-pub use system::{PAGE_BYTES, SharedMemory, prefetch_value, store_bytes, unblock_signals};
+pub use system::{PAGE_BYTES, ReceiveBatch, SharedMemory, prefetch_value, store_bytes, unblock_signals};
 pub use updates::UpdateChannel;

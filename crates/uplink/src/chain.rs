@@ -132,8 +132,8 @@ impl Chain {
         send: impl FnOnce(&Message),
     ) -> Option<i64> {
         // P2: a raise tells the device that its mark is current, and the next gateway would then read one controller.
-        let is_withheld = self.needs_check() || self.has_read_mark() && self.state.missing.contains(&UNREAD_LOG);
-        let is_due = !is_withheld && self.next_raise_ns <= Some(now_ns);
+        let is_withheld = || self.needs_check() || self.has_read_mark() && self.state.missing.contains(&UNREAD_LOG);
+        let is_due = self.next_raise_ns <= Some(now_ns) && !is_withheld();
         if self.request.is_none() && is_due {
             *last_nonce = last_nonce.wrapping_add(1);
             let may_raise = self.has_read_mark();

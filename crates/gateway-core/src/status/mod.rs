@@ -7,7 +7,9 @@ mod links;
 mod navigation;
 mod samples;
 
-use gerrow_api::{Aircraft, AircraftDetail, AlertLevel, FrameStrip, GapState, NamedValues, ProcessState, SensorState};
+use gerrow_api::{
+    Aircraft, AircraftDetail, AlertLevel, FrameStrip, GapState, NamedValues, ProcessState, SensorState, TelemetryPoint,
+};
 use gerrow_law::{Envelope, Field, FieldList, LawDescription, RetainedLayout, SettingWords};
 use gerrow_protocol::message::{FrameRecord, LaneReport};
 use gerrow_record::{CommandAction, FRAME_NS, Frame, Process, Role};
@@ -26,7 +28,9 @@ const SURFACE_REPORT_INTERVAL_FRAMES: u64 = 10;
 
 /// Returns whether the difference between two statuses is worth an event.
 pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool {
-    let get_key = |status: &ProcessStatus| (status.health, status.pid, status.active, status.mismatch.clone());
+    fn get_key(status: &ProcessStatus) -> (Health, Option<u32>, bool, Option<&str>) {
+        (status.health, status.pid, status.active, status.mismatch.as_deref())
+    }
     let get_gap_key = |gap: &Gap| (gap.actuator, gap.is_progressing, std::mem::discriminant(&gap.cause));
     (previous.mode, previous.accepts_commands, previous.is_outdated)
         != (current.mode, current.accepts_commands, current.is_outdated)
@@ -133,11 +137,6 @@ pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDe
         _ => record.map(|record| &*record.output),
     };
     let selection = selection.unwrap_or_default();
-    let mut telemetry = name_values(&law.telemetry_fields, record.map(|record| &*record.telemetry));
-    if let Some(record) = record.filter(|record| !record.retained.is_empty()) {
-        let numbers = RetainedLayout::new(law).find_retained_numbers(&record.retained);
-        telemetry.extend(name_numbers(&law.retained_fields, &numbers.unwrap_or_default()));
-    }
     // The setpoints are the surface's, so a record that changes one counts as applied only once the surface reports it.
     let get_applied_frame = |record: &FrameRecord| match report.and_then(|report| report.summary) {
         Some(last) if last.setpoints != record.setpoints => last.frame.min(record.frame).0,
@@ -151,11 +150,39 @@ pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDe
         sample_age_ms: get_sample_age_ms(status, sample_frame),
         samples: name_numbers(&law.sensor_fields, &selection),
         navigation: navigation::describe_navigation(&law.sensor_fields, &selection),
-        telemetry,
+        telemetry: name_telemetry(record, law),
         sensors: sensors.into(),
         setpoint_ranges: CommandAction::iter_settings().filter_map(name_range).collect(),
         output: name_values(&law.output_fields, output),
     }
+}
+
+fn name_telemetry(record: Option<&FrameRecord>, law: &LawDescription) -> NamedValues {
+    let mut telemetry = name_values(&law.telemetry_fields, record.map(|record| &*record.telemetry));
+    if let Some(record) = record.filter(|record| !record.retained.is_empty()) {
+        let numbers = RetainedLayout::new(law).find_retained_numbers(&record.retained);
+        telemetry.extend(name_numbers(&law.retained_fields, &numbers.unwrap_or_default()));
+    }
+    telemetry
+}
+
+/// Returns the point to store for `status`, which was current at `time_unix_ms`. Its samples are not
+/// [shortened](Field::shorten_number), since each is stored in its field's type.
+pub fn create_telemetry_point(
+    status: &AircraftStatus,
+    law: &LawDescription,
+    time_unix_ms: u64,
+) -> Option<TelemetryPoint> {
+    let SampleSet { frame, selection, .. } = SampleSet::from_status(status, law);
+    let (selection, settings) = (selection.unwrap_or_default(), serde_json::to_value(get_setpoints(status)).ok()?);
+    let settings = settings.as_object().into_iter().flatten();
+    Some(TelemetryPoint {
+        time_unix_ms: time_unix_ms.saturating_sub(get_sample_age_ms(status, frame)?),
+        samples: law.sensor_fields.iter().map(|field| field.name.clone()).zip(selection.iter().copied()).collect(),
+        setpoints: settings.filter_map(|(name, value)| Some((name.clone(), value.as_f64()?))).collect(),
+        telemetry: name_telemetry(status.surfaces.as_ref().and_then(|report| report.applied.as_ref()), law),
+        position: navigation::describe_navigation(&law.sensor_fields, &selection).position,
+    })
 }
 
 fn get_sample_age_ms(status: &AircraftStatus, sample_frame: Option<Frame>) -> Option<u64> {

@@ -5,7 +5,7 @@ mod requests;
 mod store;
 mod transfers;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -16,13 +16,14 @@ use gerrow_api::changes::{HostCondition, HostOverview};
 use gerrow_api::{ApiError, ReplicaHealth};
 use gerrow_changes::{Action, Balancer, Coordinator, FleetView};
 use gerrow_configuration::HostIdentity;
+use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_journal::JournalReader;
 use gerrow_journal::inbox::Request;
 use gerrow_journal::replication::get_epoch;
 use gerrow_protocol::lateness::LatenessSample;
 use gerrow_record::{Process, TailNumbers};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_runtime::print_warning;
+use gerrow_runtime::{prefetch_value, print_warning};
 use gerrow_uplink::Health;
 
 use self::hosts::{HostClient, VerifiedReport};
@@ -172,6 +173,7 @@ impl Service {
                 service: self,
                 refused_aircraft: self.gateway.list_refusals().into_keys().collect(),
                 busy_aircraft: OnceCell::new(),
+                last_status: RefCell::default(),
             };
             if balancer.request_moves(&mut coordinator, read_monotonic_ns(), &view) {
                 self.publish_hosts(balancer.describe_fleet(&coordinator).hosts);
@@ -205,19 +207,35 @@ struct LeaderView<'a> {
     refused_aircraft: BTreeSet<u32>,
     /// The aircraft with open commands; `None` if the journal is unavailable.
     busy_aircraft: OnceCell<Option<BTreeSet<u32>>>,
+    /// The balancer asks about each process of an aircraft in turn.
+    last_status: RefCell<Option<Arc<TimedStatus>>>,
+}
+
+impl LeaderView<'_> {
+    /// Returns the monotonic time at which `process` was last heard, or `None` unless it has `health`.
+    fn find_heartbeat_ns(&self, aircraft: u32, process: Process, health: Health) -> Option<i64> {
+        let mut last_status = self.last_status.borrow_mut();
+        if last_status.as_ref().is_none_or(|timed| timed.aircraft != aircraft) {
+            *last_status = self.service.gateway.find_latest_status(aircraft);
+            last_status.iter().for_each(|timed| prefetch_value(&timed.status.processes[..]));
+        }
+        let TimedStatus { status, time_ns, .. } = last_status.as_deref()?;
+        let matching = status.processes.iter().find(|other| (other.process, other.health) == (process, health));
+        Some(time_ns - matching?.age_ns?)
+    }
 }
 
 impl FleetView for LeaderView<'_> {
     fn get_heartbeat_ns(&self, aircraft: u32, process: Process) -> Option<i64> {
-        self.service.gateway.find_heartbeat_ns(aircraft, process, Health::Healthy)
+        self.find_heartbeat_ns(aircraft, process, Health::Healthy)
     }
 
     fn is_starting(&self, aircraft: u32, process: Process) -> bool {
-        self.service.gateway.find_heartbeat_ns(aircraft, process, Health::Starting).is_some()
+        self.find_heartbeat_ns(aircraft, process, Health::Starting).is_some()
     }
 
     fn get_lateness_samples(&self, aircraft: u32) -> [Option<LatenessSample>; 3] {
-        self.service.gateway.get_lateness_samples(aircraft).unwrap_or_default()
+        self.service.gateway.find_latest_status(aircraft).map(|timed| timed.status.lateness_samples).unwrap_or_default()
     }
 
     fn is_replica_healthy(&self, host: &str) -> bool {

@@ -3,7 +3,7 @@
 //! That is most of the driver's work, and needs no other aircraft, so the [`Workers`](super::workers::Workers) share it. The
 //! driver then performs the nodes' actions by itself. A datagram that these release leaves in the next turn.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use gerrow_gateway_core::events::Collector;
 use gerrow_gateway_core::leader::{Context, DetachedPoll, UplinkNode};
@@ -12,8 +12,8 @@ use gerrow_journal::inbox::Relay;
 use gerrow_protocol::node::Outbox;
 use gerrow_protocol::wire::peek_header;
 use gerrow_relay::{Direction, GroundLink, Route};
-use gerrow_runtime::DatagramSocket;
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::{DatagramSocket, prefetch_value};
 
 use super::ground_links::DelayedPacket;
 use super::journal::LocalJournal;
@@ -34,15 +34,37 @@ pub enum PacketStage {
     Transmitted,
 }
 
-/// What is due for one aircraft.
-#[derive(Default)]
-pub struct DueWork {
-    pub packets: Vec<(PacketStage, Route, Vec<u8>)>,
-    pub is_poll_due: bool,
+enum Task {
+    /// With its range of [`TurnWork::packet_bytes`].
+    HandlePacket(PacketStage, Route, Range<usize>),
+    PollNode,
+    PollLink,
 }
 
-/// By the aircraft's index.
-pub type TurnWork = BTreeMap<usize, DueWork>;
+/// What is due in one turn. Its buffers serve every turn.
+#[derive(Default)]
+pub struct TurnWork {
+    /// Each with its aircraft's index.
+    tasks: Vec<(usize, Task)>,
+    packet_bytes: Vec<u8>,
+}
+
+impl TurnWork {
+    pub fn add_packet(&mut self, index: usize, stage: PacketStage, route: Route, packet: &[u8]) {
+        let start = self.packet_bytes.len();
+        self.packet_bytes.extend_from_slice(packet);
+        self.tasks.push((index, Task::HandlePacket(stage, route, start..self.packet_bytes.len())));
+    }
+
+    pub fn add_poll(&mut self, index: usize) {
+        self.tasks.push((index, Task::PollNode));
+    }
+
+    pub fn clear_tasks(&mut self) {
+        self.tasks.clear();
+        self.packet_bytes.clear();
+    }
+}
 
 /// What an aircraft's work leaves to the driver.
 #[derive(Default)]
@@ -57,7 +79,9 @@ struct Outcome {
 struct Job<'a, N> {
     index: usize,
     aircraft: u32,
-    due: DueWork,
+    tasks: &'a [(usize, Task)],
+    packet_bytes: &'a [u8],
+    is_poll_due: bool,
     node: &'a mut N,
     link: &'a mut GroundLink,
     collector: &'a mut Collector,
@@ -81,14 +105,23 @@ fn send_packet((socket, gateway): (&DatagramSocket, &Gateway), route: Route, pac
 impl<N: UplinkNode> Job<'_, N> {
     fn run_job(mut self, sender: (&DatagramSocket, &Gateway), commit_latency_ns: i64) -> Outcome {
         let (now_ns, mut outbox, mut packets) = (read_monotonic_ns(), Outbox::default(), Vec::new());
-        for (stage, route, packet) in std::mem::take(&mut self.due.packets) {
+        // An aircraft's state has left the cache since its last packet.
+        if self.tasks.iter().any(|(_, task)| !matches!(task, Task::PollLink)) {
+            prefetch_value(self.link);
+            prefetch_value(self.node);
+            prefetch_value(self.collector);
+        }
+        for (_, task) in self.tasks {
+            self.is_poll_due |= matches!(task, Task::PollNode);
+            let Task::HandlePacket(stage, route, ref range) = *task else { continue };
+            let packet = &self.packet_bytes[range.clone()];
             let copy_count = match stage {
-                PacketStage::Received => self.transmit_packet(now_ns, Direction::FromAircraft, route, &packet),
+                PacketStage::Received => self.transmit_packet(now_ns, Direction::FromAircraft, route, packet),
                 PacketStage::Transmitted => 1,
             };
-            (0..copy_count).for_each(|_| self.handle_packet(now_ns, route, &packet, &mut outbox));
+            (0..copy_count).for_each(|_| self.handle_packet(now_ns, route, packet, &mut outbox));
         }
-        if self.due.is_poll_due {
+        if self.is_poll_due {
             let send = |receiver, class, bytes: &[u8]| self.link.queue_datagram(receiver, class, bytes.to_vec());
             let (gateway, aircraft) = (sender.1, self.aircraft);
             let find_record = &mut |id| {
@@ -131,43 +164,49 @@ impl<N: UplinkNode> Job<'_, N> {
             let uplink = (*self.node).borrow();
             self.collector.observe_heartbeat(uplink, process, now_ns, outbox);
             *has_stopped_process |= uplink.get_heartbeat(process).is_some_and(|heartbeat| heartbeat.is_stopping);
-            self.due.is_poll_due = true;
+            self.is_poll_due = true;
         });
         missed_heartbeats.extend(self.link.take_missed_heartbeat());
     }
 }
 
 impl<N: UplinkNode + Send> Driver<'_, N> {
-    /// Performs `work`, and a bounded number of the polls and sends that are due.
-    pub(super) fn serve_aircraft(&mut self, mut work: TurnWork, has_backlog: bool) {
-        let Some(Leadership { leader, nodes, reporter, stopped_indexes, .. }) = &mut self.leadership else { return };
+    /// Performs the work of this turn, and a bounded number of the polls and sends that are due.
+    pub(super) fn serve_aircraft(&mut self, has_backlog: bool) {
+        let work = &mut self.turn_work;
+        let Some(Leadership { leader, nodes, reporter, stopped_indexes, .. }) = &mut self.leadership else {
+            return work.clear_tasks();
+        };
         let (now_ns, sender) = (read_monotonic_ns(), (&self.socket, self.gateway));
         let max_poll_count = if has_backlog { MAX_BACKLOG_TURN_POLLS } else { MAX_TURN_POLLS };
-        leader
-            .iter_due_polls(now_ns)
-            .take(max_poll_count)
-            .for_each(|index| work.entry(index).or_default().is_poll_due = true);
+        // A new leader connects to the fleet.
+        self.workers.is_busy |= leader.iter_due_polls(now_ns).nth(max_poll_count).is_some();
+        leader.iter_due_polls(now_ns).take(max_poll_count).for_each(|index| work.add_poll(index));
         for index in std::iter::from_fn(|| self.ground_links.pop_due_index(now_ns)).take(MAX_TURN_LINKS) {
-            work.entry(index).or_default();
+            work.tasks.push((index, Task::PollLink));
         }
         while let Some(DelayedPacket { index, direction, route, bytes }) = self.ground_links.pop_due_packet(now_ns) {
             match direction {
                 Direction::ToAircraft => send_packet(sender, route, &bytes),
-                Direction::FromAircraft => {
-                    work.entry(index).or_default().packets.push((PacketStage::Transmitted, route, bytes))
-                }
+                Direction::FromAircraft => work.add_packet(index, PacketStage::Transmitted, route, &bytes),
             }
         }
 
-        work.retain(|&index, _| self.links[index].is_served);
-        let indexes = Vec::from_iter(work.keys().copied());
+        work.tasks.retain(|&(index, _)| self.served_numbers[index].is_some());
+        // An aircraft's packets keep their order.
+        work.tasks.sort_by_key(|&(index, _)| index);
+        let task_groups = work.tasks.chunk_by(|left, right| left.0 == right.0);
+        let indexes = Vec::from_iter(task_groups.clone().map(|tasks| tasks[0].0));
         let parts = select_elements(nodes, indexes.iter().copied())
             .zip(select_elements(self.ground_links.get_links_mut(), indexes.iter().copied()))
             .zip(select_elements(&mut reporter.collectors, indexes.iter().copied()));
-        let jobs = Vec::from_iter(work.into_iter().zip(parts).map(|((index, due), ((node, link), collector))| Job {
-            index,
-            aircraft: self.links[index].node.keys.get_aircraft(),
-            due,
+        let mut jobs = Vec::with_capacity(indexes.len());
+        jobs.extend(task_groups.zip(parts).map(|(tasks, ((node, link), collector))| Job {
+            index: tasks[0].0,
+            aircraft: self.served_numbers[tasks[0].0].expect("it is served"),
+            tasks,
+            packet_bytes: &work.packet_bytes,
+            is_poll_due: false,
             node,
             link,
             collector,
@@ -175,6 +214,7 @@ impl<N: UplinkNode + Send> Driver<'_, N> {
         }));
         let commit_latency_ns = leader.estimate_commit_latency_ns();
         let outcomes = self.workers.map_items(jobs, |job| job.run_job(sender, commit_latency_ns));
+        work.clear_tasks();
 
         let now = read_time();
         let journal = LocalJournal::new(&self.reader, self.gateway);

@@ -1,13 +1,11 @@
 //! The packets between the leader and the relays, which pass through a follower where their [`Route`] says so.
 
-use std::net::SocketAddr;
-
 use gerrow_gateway_core::leader::UplinkNode;
 use gerrow_gateway_core::reporter::PAUSE_NS;
 use gerrow_journal::inbox::Relay;
 use gerrow_protocol::message::{Heartbeat, Message, RoleReport};
 use gerrow_protocol::wire::{Codec, WIRE_VERSION, peek_header};
-use gerrow_relay::{Form, MAX_PACKET_BYTES, Route, peek_packet_header};
+use gerrow_relay::{Form, Route, peek_packet_header};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use super::aircraft::PacketStage;
@@ -29,14 +27,20 @@ impl<N: UplinkNode> Driver<'_, N> {
     /// Reads the waiting packets, and returns how many there were.
     pub(super) fn receive_datagrams(&mut self) -> usize {
         self.discard_backlog_after_pause();
-        let (mut buffer, mut packet_count) = ([0; MAX_PACKET_BYTES], 0);
+        let (mut batch, mut packet_count) = (self.receive_batch.take().unwrap_or_default(), 0);
         let replica = self.gateway.get_group().membership.own_index;
-        while packet_count < MAX_TURN_DATAGRAMS
-            && let Ok((byte_count, SocketAddr::V4(address))) = self.socket.recv_from(&mut buffer)
-        {
-            packet_count += 1;
-            self.receive_packet(Route { replica, address }, &buffer[..byte_count]);
+        while packet_count < MAX_TURN_DATAGRAMS {
+            batch.clear_datagrams();
+            batch.receive_from(&self.socket, false);
+            for (address, packet) in batch.iter_datagrams() {
+                packet_count += 1;
+                self.receive_packet(Route { replica, address }, packet);
+            }
+            if !batch.is_full() {
+                break;
+            }
         }
+        self.receive_batch = Some(batch);
         self.gateway.get_metrics().received_datagrams.inc_by(packet_count as u64);
         packet_count
     }
@@ -52,11 +56,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         };
         let (Some(index), group) = (self.find_index(header.path.aircraft), self.gateway.get_group()) else { return };
         if self.leadership.is_some() {
-            return self.turn_work.entry(index).or_default().packets.push((
-                PacketStage::Received,
-                route,
-                packet.to_vec(),
-            ));
+            return self.turn_work.add_packet(index, PacketStage::Received, route, packet);
         }
         let leader = if header.form == Form::Hello {
             self.ground_links.call_link(index, |link| link.handle_packet(read_monotonic_ns(), route, packet, |_| {}));
@@ -75,7 +75,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         let now_ns = read_monotonic_ns();
         if now_ns - std::mem::replace(&mut self.last_receive_ns, now_ns) > PAUSE_NS {
             let _ = (0..MAX_DISCARDED_DATAGRAMS).try_for_each(|_| self.socket.recv(&mut [0]).map(drop));
-            self.turn_work.clear();
+            self.turn_work.clear_tasks();
             self.statuses.start_handover(now_ns);
         }
     }

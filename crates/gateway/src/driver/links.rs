@@ -14,7 +14,7 @@ use crate::AircraftLink;
 impl<N: UplinkNode> Driver<'_, N> {
     /// Returns the index of a served aircraft.
     pub(super) fn find_index(&self, aircraft: u32) -> Option<usize> {
-        self.indexes.get(&aircraft).copied().filter(|&index| self.links[index].is_served)
+        self.indexes.get(&aircraft).copied().filter(|&index| self.served_numbers[index].is_some())
     }
 
     pub(super) fn replace_links(&mut self, links: Vec<AircraftLink>) -> Result<()> {
@@ -38,6 +38,7 @@ impl<N: UplinkNode> Driver<'_, N> {
                 self.recorder.record_event(aircraft, Process::GATEWAY, read_monotonic_ns(), event);
             }
             self.ground_links.set_link(index, &link, &self.gateway.get_group().membership);
+            put_element(&mut self.served_numbers, index, is_served.then_some(aircraft));
             put_element(&mut self.links, index, link);
         }
         if !slots.is_empty() {

@@ -17,7 +17,7 @@ mod recorder;
 mod statuses;
 mod workers;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
@@ -32,7 +32,7 @@ use gerrow_journal::inbox::{Inbox, Input, Request};
 use gerrow_journal::{JournalReader, is_damage, read_unix_time_us};
 use gerrow_record::{CommandId, Event, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_runtime::{DatagramSocket, watchdog};
+use gerrow_runtime::{DatagramSocket, ReceiveBatch, watchdog};
 use gerrow_uplink::{JournalId, Uplink};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -70,6 +70,8 @@ pub struct Driver<'a, N> {
     gateway: &'a Gateway,
     /// By the aircraft's index, which it keeps while this process runs.
     links: Vec<AircraftLink>,
+    /// By index, the number of each served aircraft. Unlike `links`, it stays in the cache.
+    served_numbers: Vec<Option<u32>>,
     /// By the aircraft's number.
     indexes: HashMap<u32, usize>,
     /// The roster that the leader's refusals follow.
@@ -79,6 +81,8 @@ pub struct Driver<'a, N> {
     workers: Workers,
     wrap_uplink: &'a mut dyn FnMut(u32, Uplink) -> N,
     socket: DatagramSocket,
+    /// `None` while it is in use.
+    receive_batch: Option<ReceiveBatch>,
     recorder: Recorder<'a>,
     reader: JournalReader,
     /// `None` on a follower.
@@ -108,16 +112,18 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
         }
         Ok(Self {
             gateway,
-            turn_work: TurnWork::new(),
+            turn_work: TurnWork::default(),
             workers: Workers::new(links.len())?,
             ground_links,
             statuses: StatusTable::new(links.len()),
             socket_drop_count: 0,
             indexes: links.iter().map(|link| link.node.keys.get_aircraft()).zip(0..).collect(),
+            served_numbers: links.iter().map(|link| link.is_served.then_some(link.node.keys.get_aircraft())).collect(),
             followed_roster: Arc::default(),
             links,
             wrap_uplink,
             socket,
+            receive_batch: None,
             recorder,
             reader,
             leadership: None,
@@ -164,16 +170,14 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
             self.follow_roster();
             let (datagram_count, poll_ns) = (self.receive_datagrams(), read_monotonic_ns());
             has_received |= datagram_count > 0;
-            let has_backlog = datagram_count == MAX_TURN_DATAGRAMS;
+            let has_backlog = datagram_count >= MAX_TURN_DATAGRAMS;
             let max_queue_count = if has_backlog { MAX_BACKLOG_TURN_QUEUES } else { MAX_TURN_QUEUES };
             self.start_commit();
-            let mut turn_work = std::mem::take(&mut self.turn_work);
-            self.call_leader(|leader, context| {
-                for index in leader.serve_queues(context, max_queue_count) {
-                    turn_work.entry(index).or_default().is_poll_due = true;
-                }
-            });
-            self.serve_aircraft(turn_work, has_backlog);
+            let mut accepting_indexes = BTreeSet::new();
+            self.call_leader(|leader, context| accepting_indexes = leader.serve_queues(context, max_queue_count));
+            accepting_indexes.into_iter().for_each(|index| self.turn_work.add_poll(index));
+            self.workers.is_busy = has_backlog || self.is_busy();
+            self.serve_aircraft(has_backlog);
             self.start_commit();
             self.observe_socket(!has_backlog, poll_ns)?;
             self.refresh_statuses();
@@ -222,9 +226,8 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
     }
 
     fn wait_for_input(&self, inbox: &Inbox, has_received: bool) {
-        let is_busy = !self.ids_in_flight.is_empty() || self.has_uncommitted_changes();
         let idle_interval_ns = (BUFFERED_HEARTBEATS_NS / self.links.len() as i64).min(MAX_IDLE_INTERVAL_NS);
-        let interval_ns = if is_busy { idle_interval_ns.min(BUSY_INTERVAL_NS) } else { idle_interval_ns };
+        let interval_ns = if self.is_busy() { idle_interval_ns.min(BUSY_INTERVAL_NS) } else { idle_interval_ns };
         let timeout_ns = if has_received { 0 } else { self.get_deadline_ns().saturating_sub(read_monotonic_ns()) };
         let timeout = Timespec { tv_sec: 0, tv_nsec: timeout_ns.clamp(interval_ns, STATUS_INTERVAL_NS) };
         let mut descriptors =
@@ -237,6 +240,10 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
         }
     }
 
+    fn is_busy(&self) -> bool {
+        !self.ids_in_flight.is_empty() || self.has_uncommitted_changes()
+    }
+
     fn has_uncommitted_changes(&self) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| leadership.leader.has_uncommitted_changes())
     }
@@ -246,8 +253,7 @@ impl<'a, N: UplinkNode + Send> Driver<'a, N> {
         while self.leadership.is_some() && Instant::now() < receive_deadline {
             std::thread::sleep(Duration::from_millis(1));
             self.receive_datagrams();
-            let turn_work = std::mem::take(&mut self.turn_work);
-            self.serve_aircraft(turn_work, false);
+            self.serve_aircraft(false);
         }
         self.store_pending_events();
         self.call_leader(Leader::shut_down);

@@ -1,6 +1,7 @@
 //! Refreshes and publishes the aircraft's statuses. Only the leader hears the aircraft, and it tells the other replicas.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gerrow_gateway_core::events::{AlertLatch, Collector};
 use gerrow_gateway_core::leader::UplinkNode;
@@ -12,6 +13,7 @@ use gerrow_gateway_core::{Time, select_elements};
 use gerrow_record::Process;
 use gerrow_relay::GroundLink;
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::prefetch_value;
 use gerrow_uplink::{AircraftStatus, JournalSummary, Uplink};
 
 use super::{Driver, Leadership, read_time};
@@ -26,13 +28,13 @@ pub fn create_initial_status(link: &AircraftLink) -> AircraftStatus {
     Uplink::new(link.node.clone(), JournalSummary::default(), 0).get_status(0)
 }
 
-/// Returns the copy of `timed` that this replica shows.
-fn copy_status(timed: &TimedStatus, is_record_failing: bool) -> TimedStatus {
-    let mut copy = timed.clone();
-    if is_record_failing && !copy.status.unrecorded.contains(&Process::GATEWAY) {
-        copy.status.unrecorded.push(Process::GATEWAY);
+/// Returns `timed` as this replica shows it.
+fn add_record_failure(timed: &Arc<TimedStatus>, is_record_failing: bool) -> Arc<TimedStatus> {
+    let mut shown = timed.clone();
+    if is_record_failing && !shown.status.unrecorded.contains(&Process::GATEWAY) {
+        Arc::make_mut(&mut shown).status.unrecorded.push(Process::GATEWAY);
     }
-    copy
+    shown
 }
 
 /// What the aircraft of one refresh share.
@@ -58,7 +60,9 @@ struct RefreshJob<'a, N> {
 
 impl<N: UplinkNode> RefreshJob<'_, N> {
     /// Publishes the aircraft's status. Returns what the leader must store, and the status that the followers need.
-    fn run_job(mut self, context: RefreshContext) -> (RefreshWrites, Option<TimedStatus>) {
+    fn run_job(mut self, context: RefreshContext) -> (RefreshWrites, Option<Arc<TimedStatus>>) {
+        prefetch_value(self.node);
+        prefetch_value(self.collector);
         let (RefreshContext { gateway, now, .. }, aircraft) = (context, self.aircraft);
         let mut status = (*self.node).borrow().get_status(self.node.convert_to_local_ns(now.monotonic_ns));
         status.links = self.link.list_statuses(now.monotonic_ns);
@@ -74,9 +78,10 @@ impl<N: UplinkNode> RefreshJob<'_, N> {
             false => RefreshWrites::default(),
         };
         let Some(timed) = self.row.observe_own_status(timed) else { return (writes, None) };
-        let has_changed = gateway.publish_status(copy_status(timed, context.is_record_failing));
+        let shown = add_record_failure(timed, context.is_record_failing);
+        let has_changed = gateway.publish_status(shown.clone());
         let is_relayed = (has_changed || self.kind == RefreshKind::Full) && gateway.get_group().is_replicated();
-        (writes, is_relayed.then(|| copy_status(timed, context.is_record_failing)))
+        (writes, is_relayed.then_some(shown))
     }
 }
 
@@ -133,13 +138,14 @@ impl<N: UplinkNode + Send> Driver<'_, N> {
         }
         let (is_writable, is_record_failing) = (leader.check_journal().is_ok(), self.recorder.is_failing());
         let context = RefreshContext { gateway, now, is_observable, is_writable, is_record_failing };
-        due_kinds.retain(|&index, _| self.links[index].is_served);
+        due_kinds.retain(|&index, _| self.served_numbers[index].is_some());
         let indexes = || due_kinds.keys().copied();
         let parts = select_elements(nodes, indexes()).zip(select_elements(&mut reporter.collectors, indexes()));
         let parts = parts.zip(leader.select_alert_latches(indexes()).zip(self.statuses.select_rows(indexes())));
         let jobs =
             Vec::from_iter(due_kinds.iter().zip(parts).map(|((&index, &kind), ((node, collector), (latch, row)))| {
-                let (aircraft, link) = (self.links[index].node.keys.get_aircraft(), self.ground_links.get_link(index));
+                let (aircraft, link) =
+                    (self.served_numbers[index].expect("it is served"), self.ground_links.get_link(index));
                 RefreshJob { aircraft, kind, node, link, collector, latch, row }
             }));
         let mut relayed = Vec::new();
@@ -147,11 +153,12 @@ impl<N: UplinkNode + Send> Driver<'_, N> {
             leader.store_refresh_writes(writes);
             relayed.extend(status);
             if relayed.len() == MAX_MESSAGE_STATUSES {
-                group.broadcast_statuses(std::mem::take(&mut relayed));
+                group.broadcast_statuses(&relayed);
+                relayed.clear();
             }
         }
         if !relayed.is_empty() {
-            group.broadcast_statuses(relayed);
+            group.broadcast_statuses(&relayed);
         }
     }
 
@@ -174,7 +181,7 @@ impl<N: UplinkNode + Send> Driver<'_, N> {
         for status in statuses {
             let Some(index) = self.find_index(status.aircraft) else { continue };
             if let Some(status) = self.statuses.get_row(index).observe_status(status) {
-                self.gateway.publish_status(copy_status(status, self.recorder.is_failing()));
+                self.gateway.publish_status(add_record_failure(status, self.recorder.is_failing()));
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The threads with which the driver shares the aircraft of one turn.
 
 use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gerrow_runtime::process::{get_realtime_priority, set_permitted_priority};
@@ -12,10 +13,18 @@ const DRIVER_AIRCRAFT: usize = 700;
 const AIRCRAFT_PER_WORKER: usize = 300;
 /// With more, the driver's own share of a turn is the limit.
 const MAX_WORKER_COUNT: usize = 11;
-/// A worker is woken only for this many items, since that costs as much as a few of them.
-const ITEMS_PER_THREAD: usize = 16;
+/// A worker is woken for each such share of the remaining work, while commands are in flight.
+const BUSY_WORK_PER_THREAD: Duration = Duration::from_micros(300);
+/// The same otherwise. Waking it, and moving the aircraft's state to its core, makes a turn of heartbeats cost a third more.
+const IDLE_WORK_PER_THREAD: Duration = Duration::from_millis(4);
+/// The driver works alone for this long, which shows what an item costs.
+const SAMPLE_DURATION: Duration = Duration::from_micros(100);
 
-pub struct Workers(Option<ThreadPool>);
+pub struct Workers {
+    pool: Option<ThreadPool>,
+    /// Whether a command or a connection waits for the driver's turns.
+    pub is_busy: bool,
+}
 
 impl Workers {
     /// Leaves half of the cores to the journal, the replication and the API.
@@ -30,17 +39,25 @@ impl Workers {
         // The driver waits for its workers, so they need its priority.
         let priority = get_realtime_priority();
         let builder = builder.start_handler(move |_| set_permitted_priority(priority));
-        Ok(Self((worker_count > 0).then(|| builder.build()).transpose()?))
+        Ok(Self { pool: (worker_count > 0).then(|| builder.build()).transpose()?, is_busy: true })
     }
 
-    /// Returns the result of `work` for each item, in their order. It uses this thread, and as many workers as the number
-    /// of items is worth.
+    /// Returns the result of `work` for each item, in their order. It uses this thread, and as many workers as the
+    /// duration of the work is worth.
     pub fn map_items<T: Send, R: Send>(&self, items: Vec<T>, work: impl Fn(T) -> R + Sync) -> Vec<R> {
-        let helper_count = (items.len() / ITEMS_PER_THREAD).saturating_sub(1);
-        let Some(pool) = self.0.as_ref().filter(|_| helper_count > 0) else {
-            return items.into_iter().map(work).collect();
+        let Some(pool) = &self.pool else { return items.into_iter().map(work).collect() };
+        let (start_time, mut results, mut items) = (Instant::now(), Vec::with_capacity(items.len()), items.into_iter());
+        let work_per_thread = if self.is_busy { BUSY_WORK_PER_THREAD } else { IDLE_WORK_PER_THREAD };
+        let helper_count = loop {
+            let Some(item) = items.next() else { return results };
+            results.push(work(item));
+            let elapsed = start_time.elapsed();
+            let remaining = elapsed.mul_f64(items.len() as f64 / results.len() as f64);
+            if elapsed >= SAMPLE_DURATION && remaining >= 2 * work_per_thread {
+                break remaining.div_duration_f64(work_per_thread) as usize - 1;
+            }
         };
-        let mut slots = Vec::from_iter(items.into_iter().map(|item| (Some(item), None)));
+        let mut slots = Vec::from_iter(items.map(|item| (Some(item), None)));
         let remaining = Mutex::new(slots.chunks_mut(2));
         let take_chunk = || remaining.lock().unwrap_or_else(PoisonError::into_inner).next();
         let run_chunks =
@@ -49,7 +66,8 @@ impl Workers {
             (0..helper_count.min(pool.current_num_threads())).for_each(|_| scope.spawn(|_| run_chunks()));
             run_chunks();
         });
-        slots.into_iter().filter_map(|(_, result)| result).collect()
+        results.extend(slots.into_iter().filter_map(|(_, result)| result));
+        results
     }
 }
 
@@ -60,8 +78,11 @@ mod tests {
     #[test]
     fn each_item_has_its_result_in_its_order() {
         for (worker_count, item_count) in [(0, 500), (3, 0), (3, 31), (3, 501)] {
-            let results =
-                Workers::with_count(worker_count).unwrap().map_items((0..item_count).collect(), |item| item + 1);
+            let add_one = |item| {
+                std::thread::sleep(SAMPLE_DURATION / 2);
+                item + 1
+            };
+            let results = Workers::with_count(worker_count).unwrap().map_items((0..item_count).collect(), add_one);
             assert_eq!(results, Vec::from_iter(1..=item_count));
         }
     }

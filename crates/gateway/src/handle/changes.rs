@@ -6,12 +6,12 @@ use std::sync::Arc;
 use gerrow_api::{ApiError, Command, GatewayRoster, Update};
 use gerrow_changes::Inventory;
 use gerrow_gateway_core::operation::{Operation, Reply};
+use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_journal::inbox::Request;
 use gerrow_journal::{CONFIRMED_CHANGES_KEY, JournalReader, JournalView};
-use gerrow_protocol::lateness::LatenessSample;
-use gerrow_record::{AircraftName, Process, TailNumbers};
+use gerrow_record::{AircraftName, TailNumbers};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_uplink::{AircraftStatus, Health};
+use gerrow_uplink::AircraftStatus;
 use tokio::sync::watch;
 
 use super::{AircraftSlot, Gateway, Slots, acquire_lock};
@@ -179,7 +179,12 @@ impl Gateway {
     pub(crate) fn update_served_aircraft(&self, updates: Vec<(u32, Option<AircraftStatus>)>) {
         let mut slots = Slots::clone(&self.get_slots());
         for (aircraft, status) in updates {
-            let create_slot = |status| AircraftSlot::new(Some((status, read_monotonic_ns())), self.0.law.envelope);
+            let create_slot = |status| {
+                AircraftSlot::new(
+                    Some(TimedStatus { aircraft, status, time_ns: read_monotonic_ns() }),
+                    self.0.law.envelope,
+                )
+            };
             slots.remove(&aircraft);
             slots.extend(status.map(|status| (aircraft, create_slot(status).into())));
         }
@@ -288,16 +293,8 @@ impl Gateway {
         None
     }
 
-    pub(crate) fn get_lateness_samples(&self, aircraft: u32) -> Option<[Option<LatenessSample>; 3]> {
-        Some(acquire_lock(&self.get_slot(aircraft).ok()?.status).as_ref()?.0.lateness_samples)
-    }
-
-    /// Returns the monotonic time at which the process was last heard, or `None` unless it has `health`.
-    pub(crate) fn find_heartbeat_ns(&self, aircraft: u32, process: Process, health: Health) -> Option<i64> {
-        let slot = self.get_slots().get(&aircraft)?.clone();
-        let published = acquire_lock(&slot.status);
-        let (status, time_ns) = published.as_ref()?;
-        let matching = status.processes.iter().find(|other| (other.process, other.health) == (process, health));
-        Some(time_ns - matching?.age_ns?)
+    /// Returns the latest status, however old it is.
+    pub(crate) fn find_latest_status(&self, aircraft: u32) -> Option<Arc<TimedStatus>> {
+        acquire_lock(&self.0.slots.borrow().get(&aircraft)?.status).clone()
     }
 }

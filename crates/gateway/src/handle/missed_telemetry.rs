@@ -2,7 +2,7 @@
 
 use gerrow_api::TelemetryPoint;
 use gerrow_gateway_core::status;
-use gerrow_journal::{read_unix_time_ms, telemetry};
+use gerrow_journal::read_unix_time_ms;
 use gerrow_protocol::message::LaneReport;
 use gerrow_uplink::{AircraftMode, AircraftStatus};
 
@@ -21,11 +21,12 @@ impl Gateway {
             return;
         };
         let past = AircraftStatus { mode: AircraftMode::Flying, surfaces: Some(report), ..current };
-        let summary = slot.summarize_aircraft(aircraft, &past, &self.get_roster());
-        let detail = status::describe_aircraft(summary, &past, &self.0.law);
+        let now_ms = read_unix_time_ms();
+        let point = status::create_telemetry_point(&past, &self.0.law, now_ms);
         let mut points = acquire_lock(&self.0.missed_points);
-        if detail.sample_age_ms <= Some(MAX_AGE_MS) && points.len() < MAX_POINT_COUNT {
-            points.extend(telemetry::create_point(detail, read_unix_time_ms()).map(|point| (aircraft, point)));
+        if points.len() < MAX_POINT_COUNT {
+            points
+                .extend(point.filter(|point| now_ms - point.time_unix_ms <= MAX_AGE_MS).map(|point| (aircraft, point)));
         }
     }
 

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use gerrow_api::{Alert, ApiError, Command, HistoryPage, HistoryQuery, Update};
 use gerrow_gateway_core::find_aircraft;
+use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_journal::inbox::Input;
 use gerrow_journal::replication::Group;
 use gerrow_journal::{JournalReader, JournalView, StageCounts};
@@ -79,8 +80,7 @@ struct Shared {
 type Slots = BTreeMap<u32, Arc<AircraftSlot>>;
 
 struct AircraftSlot {
-    /// With the monotonic time at which it was current.
-    status: Mutex<Option<(AircraftStatus, i64)>>,
+    status: Mutex<Option<Arc<TimedStatus>>>,
     /// The latest frame that a client was shown.
     shown_frame: Mutex<u64>,
     /// With the monotonic time at which it had its `age_ms`.
@@ -93,9 +93,9 @@ struct AircraftSlot {
 }
 
 impl AircraftSlot {
-    fn new(status: Option<(AircraftStatus, i64)>, envelope: Envelope) -> Self {
+    fn new(status: Option<TimedStatus>, envelope: Envelope) -> Self {
         Self {
-            status: Mutex::new(status),
+            status: Mutex::new(status.map(Arc::new)),
             shown_frame: Mutex::default(),
             latest_position: Mutex::default(),
             envelope,
@@ -128,8 +128,10 @@ impl Gateway {
     ) -> Self {
         // A replica may join a group whose aircraft are flying, so it has no status until the leader sends one.
         let initial_time_ns = (!group.is_replicated()).then(read_monotonic_ns);
-        let create_slot =
-            |(aircraft, status)| (aircraft, AircraftSlot::new(Some(status).zip(initial_time_ns), law.envelope).into());
+        let create_slot = |(aircraft, status)| {
+            let status = initial_time_ns.map(|time_ns| TimedStatus { aircraft, status, time_ns });
+            (aircraft, AircraftSlot::new(status, law.envelope).into())
+        };
         Self(Arc::new(Shared {
             base_aircraft,
             slots: watch::Sender::new(Arc::new(statuses.map(create_slot).collect())),

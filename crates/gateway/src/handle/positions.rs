@@ -18,7 +18,13 @@ impl Gateway {
                 let age_ms = position.age_ms.saturating_add_signed((now_ns - time_ns) / MILLISECOND_NS);
                 (AircraftPosition { age_ms, ..position }, now_ns - (now_ns - time_ns) % MILLISECOND_NS)
             });
-            let reported = slot.read_status().and_then(|status| status::find_position(number, &status, &self.0.law));
+            let reported = slot.find_recent_status().and_then(|(timed, age_ns)| {
+                let position = status::find_position(number, &timed.status, &self.0.law)?;
+                Some(AircraftPosition {
+                    age_ms: position.age_ms.saturating_add_signed(age_ns / MILLISECOND_NS),
+                    ..position
+                })
+            });
             // As an aircraft falls silent, its status goes back to the sensors' own reports, which can be older.
             *latest =
                 reported.zip(Some(now_ns)).into_iter().chain(remembered).min_by_key(|(position, _)| position.age_ms);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gerrow_api::{Aircraft, AircraftDetail, Alert, AlertLevel, ApiError, Update};
+use gerrow_api::{Aircraft, AircraftDetail, Alert, AlertLevel, ApiError, TelemetryPoint, Update};
 use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_uplink::{AircraftMode, AircraftStatus};
@@ -21,11 +21,16 @@ const MAX_ESTIMATE_LAG_FRAMES: u64 = 100;
 const RENEWAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl AircraftSlot {
-    /// Returns `None` if this replica does not know the current status.
+    /// Returns the latest status and its age, or `None` if this replica does not know the current status.
+    pub(super) fn find_recent_status(&self) -> Option<(Arc<TimedStatus>, i64)> {
+        let timed = acquire_lock(&self.status).clone()?;
+        let age_ns = (read_monotonic_ns() - timed.time_ns).max(0);
+        (age_ns <= MAX_STATUS_AGE_NS).then_some((timed, age_ns))
+    }
+
+    /// Returns the result of [`Self::find_recent_status`] with its current ages.
     pub(super) fn read_status(&self) -> Option<AircraftStatus> {
-        let (status, time_ns) = acquire_lock(&self.status).clone()?;
-        let age_ns = (read_monotonic_ns() - time_ns).max(0);
-        (age_ns <= MAX_STATUS_AGE_NS).then(|| status::advance_status(status, age_ns))
+        self.find_recent_status().map(|(timed, age_ns)| status::advance_status(timed.status.clone(), age_ns))
     }
 
     pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus, roster: &Roster) -> Aircraft {
@@ -80,6 +85,12 @@ impl Gateway {
         ))
     }
 
+    pub(crate) fn create_telemetry_point(&self, aircraft: u32, now_unix_ms: u64) -> Option<TelemetryPoint> {
+        let (timed, age_ns) = self.get_slot(aircraft).ok()?.find_recent_status()?;
+        let time_unix_ms = now_unix_ms.saturating_sub((age_ns / MILLISECOND_NS) as u64);
+        status::create_telemetry_point(&timed.status, &self.0.law, time_unix_ms)
+    }
+
     /// Repeats `read_statuses` while a leader can be expected to renew them.
     pub(crate) async fn wait_for_statuses<T>(
         &self,
@@ -104,14 +115,11 @@ impl Gateway {
     }
 
     /// Returns whether subscribers were told of a change.
-    pub(crate) fn publish_status(&self, TimedStatus { aircraft, status, time_ns, .. }: TimedStatus) -> bool {
+    pub(crate) fn publish_status(&self, timed: Arc<TimedStatus>) -> bool {
+        let aircraft = timed.aircraft;
         let Ok(slot) = self.get_slot(aircraft) else { return false };
-        let has_changed = {
-            let mut published = acquire_lock(&slot.status);
-            let has_changed = published.as_ref().is_none_or(|(previous, _)| status::has_changed(previous, &status));
-            *published = Some((status, time_ns));
-            has_changed
-        };
+        let previous = acquire_lock(&slot.status).replace(timed.clone());
+        let has_changed = previous.is_none_or(|previous| status::has_changed(&previous.status, &timed.status));
         if has_changed {
             self.notify_subscribers(aircraft, &slot);
         }

@@ -21,6 +21,13 @@ pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
+/// Holds a message of statuses, whose length, payload and MAC would otherwise take a system call and a packet each.
+const BUFFER_BYTES: usize = 64 << 10;
+
+fn buffer_stream(stream: TcpStream) -> BufStream<TcpStream> {
+    BufStream::with_capacity(BUFFER_BYTES, BUFFER_BYTES, stream)
+}
+
 /// The key of one direction, and the number of frames so far.
 struct FrameAuthenticator {
     key: [u8; 32],
@@ -134,7 +141,7 @@ impl Connection {
                 result = connect_again => result,
             }
         };
-        let mut stream = BufStream::new(timeout(HANDSHAKE_TIMEOUT, connect).await??);
+        let mut stream = buffer_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??);
         stream.write_u8(membership.own_index as u8).await?;
         stream.write_u32_le(membership.gateway_index as u32).await?;
         timeout(HANDSHAKE_TIMEOUT, Self::authenticate_peer(membership, stream, peer)).await?
@@ -142,7 +149,7 @@ impl Connection {
 
     pub(super) async fn accept_peer(membership: &Membership, stream: TcpStream) -> Result<Self> {
         let accept = async {
-            let (source, mut stream) = (stream.peer_addr()?, BufStream::new(stream));
+            let (source, mut stream) = (stream.peer_addr()?, buffer_stream(stream));
             let replica_index = usize::from(stream.read_u8().await?);
             let peer = MemberId { gateway_index: stream.read_u32_le().await? as usize, replica_index };
             Self::authenticate_peer(membership, stream, peer).await.inspect_err(|error| {
@@ -231,7 +238,11 @@ impl Connection {
     }
 
     pub async fn write_frame(&mut self, value: &impl Serialize) -> Result<()> {
-        self.sending.write_payload(&mut self.stream, &postcard::to_stdvec(value)?).await
+        self.write_encoded_frame(&postcard::to_stdvec(value)?).await
+    }
+
+    pub(super) async fn write_encoded_frame(&mut self, payload: &[u8]) -> Result<()> {
+        self.sending.write_payload(&mut self.stream, payload).await
     }
 
     pub async fn flush_frames(&mut self) -> Result<()> {

@@ -7,6 +7,7 @@ mod bootstrap;
 mod calls;
 mod connection;
 mod disk;
+mod encoded_status;
 mod log;
 mod membership;
 mod messages;
@@ -280,9 +281,9 @@ impl Group {
         self.events.send_event(Event::Resign);
     }
 
-    pub fn broadcast_statuses(&self, statuses: Vec<TimedStatus>) {
+    pub fn broadcast_statuses(&self, statuses: &[Arc<TimedStatus>]) {
         if self.is_replicated() {
-            self.events.send_event(Event::Statuses(statuses));
+            self.events.send_event(Event::Statuses(encoded_status::encode_statuses(statuses)));
         }
     }
 

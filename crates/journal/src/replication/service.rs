@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_runtime::clock::read_monotonic_ns;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use super::calls::{ForwardedCalls, ReceivedCalls};
+use super::encoded_status::{EncodedStatus, create_message};
 use super::messages::Output;
 use super::replica::{Replica, ReplicaConfig, TICK_NS};
 use super::status_relay::StatusRelay;
@@ -63,7 +63,7 @@ pub enum Event {
         absent_index: usize,
         reply: oneshot::Sender<bool>,
     },
-    Statuses(Vec<TimedStatus>),
+    Statuses(Vec<EncodedStatus>),
     Relay {
         receiver: usize,
         relay: Relay,
@@ -187,10 +187,11 @@ impl Service {
             let Some(echo) = self.replica.find_echo(receiver) else { continue };
             while let Some(statuses) = relay.take_message(echo, now_ns) {
                 // In the receiver's clock, a status ages while it waits in a queue or a socket.
-                let convert_time = |timed: TimedStatus| {
-                    Some(TimedStatus { time_ns: self.replica.convert_to_peer_ns(receiver, timed.time_ns)?, ..timed })
+                let convert_time = |mut status: EncodedStatus| {
+                    status.time_ns = self.replica.convert_to_peer_ns(receiver, status.time_ns)?;
+                    Some(status)
                 };
-                let message = PeerMessage::Statuses(statuses.into_iter().filter_map(convert_time).collect());
+                let message = create_message(&Vec::from_iter(statuses.into_iter().filter_map(convert_time)));
                 self.links.transport.send_message(receiver, message);
             }
         }
@@ -313,7 +314,7 @@ impl Service {
             PeerMessage::Statuses(statuses) if self.leader.is_some_and(|leader| leader.index == sender) => {
                 self.links.driver.send_input(Input::Statuses(statuses));
             }
-            PeerMessage::Statuses(_) => {}
+            PeerMessage::Statuses(_) | PeerMessage::Encoded(_) => {}
             PeerMessage::Clock(reading) => self.peer_clocks.handle_reading(sender, reading, now_ns),
             PeerMessage::Relay(relay) => self.links.driver.send_input(Input::Relay { sender, relay }),
         }

@@ -8,8 +8,8 @@
 use std::collections::{HashMap, VecDeque};
 
 use gerrow_gateway_core::MILLISECOND_NS;
-use gerrow_gateway_core::status_table::TimedStatus;
 
+use super::encoded_status::EncodedStatus;
 use super::replica::Echo;
 
 /// Above the jitter that the two replicas' ticks cause, and far below the election timeout.
@@ -27,7 +27,7 @@ const MAX_MESSAGE_STATUSES: usize = 32;
 
 pub struct StatusRelay {
     /// By aircraft.
-    waiting_statuses: HashMap<u32, TimedStatus>,
+    waiting_statuses: HashMap<u32, EncodedStatus>,
     /// The keys of `waiting_statuses`, with the one that has waited longest first.
     waiting_aircraft: VecDeque<u32>,
     /// When each unacknowledged status was sent.
@@ -59,7 +59,7 @@ impl Default for StatusRelay {
 }
 
 impl StatusRelay {
-    pub fn push_status(&mut self, status: TimedStatus) {
+    pub fn push_status(&mut self, status: EncodedStatus) {
         let aircraft = status.aircraft;
         if self.waiting_statuses.insert(aircraft, status).is_none() {
             self.waiting_aircraft.push_back(aircraft);
@@ -72,7 +72,7 @@ impl StatusRelay {
     }
 
     /// Returns the statuses of the next message, if the window has room. `echo` is the follower's latest.
-    pub fn take_message(&mut self, echo: Echo, now_ns: i64) -> Option<Vec<TimedStatus>> {
+    pub fn take_message(&mut self, echo: Echo, now_ns: i64) -> Option<Vec<EncodedStatus>> {
         let acknowledged_count = self.sent_times_ns.partition_point(|&sent_ns| sent_ns < echo.sent_ns);
         self.sent_times_ns.drain(..acknowledged_count);
         self.adapt_window(echo, acknowledged_count, now_ns);

@@ -60,6 +60,9 @@ pub enum PeerMessage {
     Withdrawal {
         id: u64,
     },
+    /// The encoding of another variant, which is sent as it is.
+    #[serde(skip)]
+    Encoded(Vec<u8>),
 }
 
 /// The first frame of a connection.
@@ -178,7 +181,10 @@ async fn send_messages(mut connection: Connection, queue: &mut mpsc::Receiver<Pe
     SockRef::from(connection.get_socket()).set_tcp_user_timeout(Some(MESSAGE_TIMEOUT))?;
     connection.write_frame(&Purpose::Messages).await?;
     while let Some(message) = queue.recv().await {
-        connection.write_frame(&message).await?;
+        match message {
+            PeerMessage::Encoded(bytes) => connection.write_encoded_frame(&bytes).await?,
+            message => connection.write_frame(&message).await?,
+        }
         if queue.is_empty() {
             connection.flush_frames().await?;
         }

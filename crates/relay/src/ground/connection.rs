@@ -7,7 +7,7 @@ use gerrow_protocol::MILLISECOND_NS;
 use gerrow_record::ProcessSet;
 
 use crate::body::{HeardPackets, RelayBody};
-use crate::heartbeats::{HeartbeatParts, decode_heartbeats};
+use crate::heartbeats::HeartbeatList;
 use crate::packet::Opener;
 
 /// A baseline lasts this long, unless a packet has the heartbeats of more processes.
@@ -17,7 +17,7 @@ const MAX_BASELINE_COUNT: usize = 12;
 
 struct Baseline {
     number: u64,
-    heartbeats: Arc<[HeartbeatParts]>,
+    heartbeats: Arc<HeartbeatList>,
     sender_count: u32,
     received_ns: i64,
 }
@@ -43,18 +43,19 @@ impl Connection {
     }
 
     /// Returns the heartbeats of the packet `number`, which are not yet authenticated.
-    pub fn decode_heartbeats(&mut self, now_ns: i64, number: u64, body: &RelayBody) -> Option<Arc<[HeartbeatParts]>> {
-        let heartbeats: Arc<[_]> = if body.baseline_distance == 0 {
-            decode_heartbeats(&[], body.heartbeats)?.into()
+    pub fn decode_heartbeats(&mut self, now_ns: i64, number: u64, body: &RelayBody) -> Option<Arc<HeartbeatList>> {
+        let heartbeats: Arc<_> = if body.baseline_distance == 0 {
+            HeartbeatList::decode_heartbeats(&HeartbeatList::default(), body.heartbeats)?.into()
         } else {
             let baseline_number = number.checked_sub(body.baseline_distance)?;
             let index = self.baselines.iter().position(|baseline| baseline.number == baseline_number)?;
-            let heartbeats = decode_heartbeats(&self.baselines[index].heartbeats, body.heartbeats)?;
+            let heartbeats = HeartbeatList::decode_heartbeats(&self.baselines[index].heartbeats, body.heartbeats)?;
             // A packet that this one has overtaken can need the previous baseline.
             self.baselines.drain(..index.saturating_sub(1));
             heartbeats.into()
         };
-        let sender_count = ProcessSet::from_iter(heartbeats.iter().map(|heartbeat| heartbeat.sender)).count_members();
+        let sender_count =
+            ProcessSet::from_iter(heartbeats.iter_heartbeats().map(|heartbeat| heartbeat.sender)).count_members();
         let min_count = self.candidate.as_ref().map_or(1, |candidate| candidate.sender_count);
         if number == self.opener.highest_number && sender_count >= min_count {
             self.candidate =

@@ -1,9 +1,8 @@
 //! Measures one path's round trip, loss and rate.
 
-use std::collections::VecDeque;
-
 use gerrow_protocol::MILLISECOND_NS;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::IP_OVERHEAD_BYTES;
 use crate::body::RelayBody;
@@ -38,7 +37,7 @@ struct Counts {
 
 pub struct Meter {
     /// The number and the send time of the last acknowledged packet, and of later ones.
-    send_times_ns: VecDeque<(u64, i64)>,
+    send_times_ns: SmallVec<[(u64, i64); 4]>,
     pub acknowledged_number: u64,
     /// The relay's packet number and [`RelayBody::received_count`] in its connection's previous packet.
     previous: Option<(u64, u8)>,
@@ -68,7 +67,7 @@ impl Meter {
         self.advance_window(now_ns);
         self.counts[1].bytes += (byte_count + IP_OVERHEAD_BYTES) as f64;
         if self.send_times_ns.len() < MAX_UNACKNOWLEDGED_COUNT {
-            self.send_times_ns.push_back((number, now_ns));
+            self.send_times_ns.push((number, now_ns));
         }
     }
 
@@ -93,8 +92,9 @@ impl Meter {
         } else {
             self.counts[0].sent_packets += 1.0;
         }
-        while self.send_times_ns.pop_front_if(|(number, _)| *number < body.acknowledged_number).is_some() {}
-        let &(_, sent_ns) = self.send_times_ns.front().filter(|(number, _)| *number == body.acknowledged_number)?;
+        let earlier_count = self.send_times_ns.partition_point(|&(number, _)| number < body.acknowledged_number);
+        self.send_times_ns.drain(..earlier_count);
+        let &(_, sent_ns) = self.send_times_ns.first().filter(|(number, _)| *number == body.acknowledged_number)?;
         let delay_ms = Some(body.acknowledgement_delay_ms).filter(|&delay_ms| delay_ms < u16::MAX)?;
         self.samples_ns.rotate_right(1);
         self.samples_ns[0] = Some((now_ns - sent_ns - i64::from(delay_ms) * MILLISECOND_NS).max(0));

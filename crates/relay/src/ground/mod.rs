@@ -13,6 +13,7 @@ use gerrow_protocol::keys::{KeyRing, Tag};
 use gerrow_protocol::message::get_heartbeat_interval_frames;
 use gerrow_protocol::node::TrafficClass;
 use gerrow_record::{FRAME_NS, Process};
+use smallvec::SmallVec;
 
 pub use self::meter::LinkStatus;
 use self::path::{OutgoingDatagram, Path};
@@ -29,8 +30,8 @@ pub struct GroundLink {
     own_replica: usize,
     replica_count: usize,
     sender_id: u64,
-    /// The paths of link N have the indexes 2N and 2N + 1.
-    paths: Vec<Path>,
+    /// The paths of link N have the indexes 2N and 2N + 1. Those of the first are inline, so one prefetch covers them.
+    paths: SmallVec<[Path; 2]>,
     outgoing: Vec<(Process, TrafficClass, Vec<u8>)>,
     recent_messages: VecDeque<Tag>,
     missed_heartbeat: Option<Vec<u8>>,
@@ -100,7 +101,7 @@ impl GroundLink {
         }
         let Some(contents) = self.paths[index].handle_packet(now_ns, route, &header, packet) else { return };
         let mut datagram = Vec::with_capacity(if contents.heartbeats.is_empty() { 0 } else { 512 });
-        for heartbeat in contents.heartbeats.iter() {
+        for heartbeat in contents.heartbeats.iter_heartbeats() {
             if heartbeat.restore_datagram(&self.keys, &mut datagram) {
                 let (sender_index, sent_ns) = (heartbeat.sender.get_index(), heartbeat.get_sent_ns());
                 self.paths[index].heartbeat_times_ns[sender_index] = Some(sent_ns);

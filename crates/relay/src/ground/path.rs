@@ -17,7 +17,7 @@ use super::meter::{LinkStatus, Meter};
 use super::routes::{Route, RouteTable};
 use crate::Direction;
 use crate::body::{GatewayBody, MAX_SHARED_BODY_BYTES, RelayBody, RelaySettings, append_value, take_value};
-use crate::heartbeats::HeartbeatParts;
+use crate::heartbeats::HeartbeatList;
 use crate::messages::{DICTIONARY_USE_NS, MAX_PACKET_DATAGRAMS, append_messages, decompress_messages, join_datagrams};
 use crate::packet::{Form, LinkKeys, Opener, PacketHeader, PathId, Sealer};
 use crate::relay::RELAY_KEEPALIVE_NS;
@@ -51,7 +51,7 @@ impl OutgoingDatagram {
 }
 
 pub struct PacketContents {
-    pub heartbeats: Arc<[HeartbeatParts]>,
+    pub heartbeats: Arc<HeartbeatList>,
     /// The other datagrams, joined.
     pub messages: Vec<u8>,
 }

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddrV4;
 
+use smallvec::{SmallVec, smallvec};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
     /// The index of the replica whose socket is used.
@@ -14,14 +16,14 @@ pub struct RouteTable {
     own_replica: usize,
     configured_address: Option<SocketAddrV4>,
     /// By replica index: the source of the last packet that it got. That can be a replay, so it is only worth a probe.
-    heard_addresses: Vec<Option<SocketAddrV4>>,
+    heard_addresses: SmallVec<[Option<SocketAddrV4>; 3]>,
     pub current: Option<Route>,
 }
 
 impl RouteTable {
     pub fn new(own_replica: usize, replica_count: usize, configured_address: Option<SocketAddrV4>) -> Self {
         let current = configured_address.map(|address| Route { replica: own_replica, address });
-        Self { own_replica, configured_address, heard_addresses: vec![None; replica_count], current }
+        Self { own_replica, configured_address, heard_addresses: smallvec![None; replica_count], current }
     }
 
     pub fn create_successor(&self) -> Self {

@@ -121,6 +121,12 @@ impl ReceiveBatch {
     }
 }
 
+impl Default for ReceiveBatch {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Drop for ReceiveBatch {
     fn drop(&mut self) {
         // SAFETY: `slots` came from `Box::into_raw` and is not used again.

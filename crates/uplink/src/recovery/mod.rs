@@ -226,7 +226,10 @@ impl Uplink {
                 self.chains[index].state.missing.clear();
             }
             let (chain, journal_id) = (&mut self.chains[index], self.identity.journal_id);
-            let is_filled = self.recovery.has_read_both_logs() && chain.state.missing.remove(&UNREAD_LOG);
+            // A set that has been emptied keeps its root, which is not in the cache.
+            let is_filled = !chain.state.missing.is_empty()
+                && self.recovery.has_read_both_logs()
+                && chain.state.missing.remove(&UNREAD_LOG);
             let is_newly_verified = chain.has_read_mark()
                 && self.recovery.has_read_heads()
                 && chain.state.verified_journal_id.replace(journal_id) != Some(journal_id);

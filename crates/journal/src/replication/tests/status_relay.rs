@@ -2,6 +2,7 @@
 
 use gerrow_gateway_core::test_support::create_healthy_status;
 
+use super::super::encoded_status::encode_statuses;
 use super::super::status_relay::StatusRelay;
 use super::links::start_distant_group;
 use super::*;
@@ -25,7 +26,8 @@ fn measure_jittered_relay_ms(
 ) -> (i64, i64) {
     let mut simulation = start_distant_group(seed, round_trip_ms);
     let ([leader, follower, _], mut relay) = (simulation.find_roles(), StatusRelay::default());
-    let (start_ns, status) = (simulation.now_ns, create_healthy_status());
+    let timed = TimedStatus { aircraft: 0, status: create_healthy_status(), time_ns: 0 };
+    let (start_ns, mut status) = (simulation.now_ns, encode_statuses(&[timed.into()]).remove(0));
     let (mut sent_times_ns, mut max_delay_ns, mut max_interval_ns) = (vec![start_ns; aircraft_count as usize], 0, 0);
     for step in 0..20_000 * MILLISECOND_NS / STEP_NS {
         if jitter_ms > 0 {
@@ -37,7 +39,8 @@ fn measure_jittered_relay_ms(
         for aircraft in
             (0..aircraft_count).filter(|&aircraft| i64::from(aircraft / 32) % step_count == step % step_count)
         {
-            relay.push_status(TimedStatus { aircraft, status: status.clone(), time_ns: now_ns });
+            (status.aircraft, status.time_ns) = (aircraft, now_ns);
+            relay.push_status(status.clone());
         }
         let echo = simulation.get_replica(leader).find_echo(follower).unwrap();
         let busy_until_ns = &mut simulation.busy_until_ns[leader][follower];
