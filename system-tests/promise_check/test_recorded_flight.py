@@ -81,11 +81,6 @@ class Evidence:
     def list_lane_events(self):
         return self.list_events("applied", frame=self.get_applied()["frame"])
 
-    def change_requests(self, start_ns, end_ns, **fields):
-        self.physics.requests = [
-            replace(r, **fields) if start_ns <= r.time_ns < end_ns else r for r in self.physics.requests
-        ]
-
     def get_execution(self, index=0):
         return [effect for effect in self.physics.effects if effect["process"] == "actuator:cargo"][index]
 
@@ -419,11 +414,19 @@ def invent_controls(evidence):
 
 
 def hold_safe_output(evidence):
-    """Begins with the longest run of consecutive outputs, since a missed frame excuses the safe output."""
+    """Uses the longest run of consecutive outputs, since a missed frame excuses the safe output.
+
+    Each request directly follows an output. At the real requests' phase, jitter can leave 7 outputs in 8 frames.
+    """
     outputs = enumerate(Flight(0, evidence.events, []).outputs)
     groups = itertools.groupby(outputs, lambda pair: pair[1]["frame"] - pair[0])
-    start_ns = max(([output["time_ns"] for _, output in group] for _, group in groups), key=len)[0]
-    evidence.change_requests(start_ns, start_ns + 2 * SECOND_NS, controls=SAFE_OUTPUT)
+    times_ns = max(([output["time_ns"] + 1 for _, output in group] for _, group in groups), key=len)[:100]
+    requests = evidence.physics.requests
+    evidence.physics.requests = [
+        *(request for request in requests if request.time_ns < times_ns[0]),
+        *(replace(requests[0], time_ns=time_ns, controls=SAFE_OUTPUT) for time_ns in times_ns),
+        *(request for request in requests if request.time_ns > times_ns[-1]),
+    ]
 
 
 def share_host(evidence):
