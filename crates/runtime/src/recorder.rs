@@ -191,6 +191,19 @@ impl Ring {
         self.memory[WORK_START_NS].store(start_ns.unwrap_or(0) as u64, Relaxed);
     }
 
+    /// Starts loading the head and the tail into the cache.
+    pub fn prefetch_header(&self) {
+        crate::prefetch_value(&self.memory[..=TAIL]);
+    }
+
+    /// Starts loading the oldest published entries into the cache. The processor's own prefetcher continues from there.
+    pub fn prefetch_entries(&self) {
+        let (tail, head) = (self.memory[TAIL].load(Relaxed), self.memory[HEAD].load(Relaxed));
+        let data = &self.memory[HEADER_WORDS..];
+        let oldest = &data[(tail % data.len() as u64) as usize..];
+        crate::prefetch_value(&oldest[..oldest.len().min(head.saturating_sub(tail).min(256) as usize)]);
+    }
+
     /// Passes each published entry to `consume`, oldest first, and frees its space. `buffer` is scratch space.
     pub fn drain_entries(&self, buffer: &mut Vec<u8>, mut consume: impl FnMut(Entry<'_>)) {
         let (mut tail, head) = (self.memory[TAIL].load(Relaxed), self.memory[HEAD].load(Acquire));

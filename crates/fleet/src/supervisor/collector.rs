@@ -27,6 +27,8 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 const DRAINS_PER_BLOCK: u32 = 5;
 /// With the rings' own capacity, the disk may stall for about 8 s.
 const MAX_QUEUED_BATCH_COUNT: usize = 32;
+/// Their new entries fit the first-level cache.
+const PREFETCHED_RING_COUNT: usize = 16;
 
 /// Records the events of the supervising process, such as the runner's or the client's.
 #[derive(Clone)]
@@ -134,8 +136,10 @@ impl Drainer {
 
     fn drain_sources(&mut self, batch: &mut Batch) {
         let mut buffer = Vec::new();
-        self.sources.lock().expect("no holder panics").retain(|source| {
-            let is_in_use = Arc::strong_count(&source.allocation) > 1;
+        let mut sources = self.sources.lock().expect("no holder panics");
+        let unused = Vec::from_iter(sources.extract_if(.., |source| Arc::strong_count(&source.allocation) == 1));
+        let groups = unused.chunks(PREFETCHED_RING_COUNT).chain(sources.chunks(PREFETCHED_RING_COUNT));
+        for source in groups.flat_map(prefetch_rings) {
             let (time_ns, is_overflowing) = (read_monotonic_ns(), source.ring.is_overflowing());
             source.ring.drain_entries(&mut buffer, |entry| {
                 let Entry { aircraft, process, bytes } = entry;
@@ -151,14 +155,21 @@ impl Drainer {
                 encode_entry(time_ns, &Event::Gap { event_count: 0 }, &mut buffer);
                 source.aircraft.iter().for_each(|&aircraft| batch.add_entry(aircraft, source.process, &buffer));
             }
-            is_in_use
-        });
+        }
+        drop(sources);
         for (aircraft, TimedEvent { process, time_ns, event }) in self.own_events.try_iter() {
             buffer.clear();
             encode_entry(time_ns, &event, &mut buffer);
             batch.add_entry(aircraft, process, &buffer);
         }
     }
+}
+
+/// Every ring is on its own pages, which another core has written. This overlaps their cache misses.
+fn prefetch_rings(sources: &[Source]) -> &[Source] {
+    sources.iter().for_each(|source| source.ring.prefetch_header());
+    sources.iter().for_each(|source| source.ring.prefetch_entries());
+    sources
 }
 
 /// Prints only the first aircraft for each peer and reason, since one wrong host affects hundreds.

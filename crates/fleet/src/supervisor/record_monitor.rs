@@ -24,7 +24,11 @@ impl RecordMonitor {
 
     pub fn observe_writer(&mut self, writer: &RecordWriter, manifest_error: Option<&RecordError>) {
         let mut first_error = None;
-        for source in self.sources.lock().expect("no holder panics").iter() {
+        let has_error = manifest_error.is_some()
+            || writer.list_aircraft().into_iter().any(|aircraft| writer.get_write_error(aircraft).is_some());
+        // A ring starts without the flag, and a store to each costs a cache miss.
+        let may_change = has_error || self.was_failing;
+        for source in self.sources.lock().expect("no holder panics").iter().take_while(|_| may_change) {
             let error = manifest_error
                 .or_else(|| source.aircraft.iter().find_map(|&aircraft| writer.get_write_error(aircraft)));
             source.ring.set_record_failing(error.is_some());
