@@ -30,14 +30,16 @@ const MAX_QUEUED_BATCH_COUNT: usize = 32;
 /// Their new entries fit the first-level cache.
 const PREFETCHED_RING_COUNT: usize = 16;
 
+/// Carries values to the drain. It is not a channel, whose real-time receiver would spin while a sender is preempted.
+type DrainInbox<T> = Arc<Mutex<Vec<T>>>;
+
 /// Records the events of the supervising process, such as the runner's or the client's.
 #[derive(Clone)]
-pub struct EventSender(Sender<(u32, TimedEvent)>);
+pub struct EventSender(DrainInbox<(u32, TimedEvent)>);
 
 impl EventSender {
     pub fn record_event(&self, aircraft: u32, process: Process, time_ns: i64, event: Event) {
-        // It fails only once the record is complete.
-        let _ = self.0.send((aircraft, TimedEvent { process, time_ns, event }));
+        self.0.lock().expect("no holder panics").push((aircraft, TimedEvent { process, time_ns, event }));
     }
 }
 
@@ -70,6 +72,15 @@ impl Batch {
             _ => self.chunks.push((aircraft, process, start..self.bytes.len())),
         }
     }
+
+    fn add_events(&mut self, events: Vec<(u32, TimedEvent)>) {
+        let mut buffer = Vec::new();
+        for (aircraft, TimedEvent { process, time_ns, event }) in events {
+            buffer.clear();
+            encode_entry(time_ns, &event, &mut buffer);
+            self.add_entry(aircraft, process, &buffer);
+        }
+    }
 }
 
 pub struct Collector {
@@ -87,13 +98,14 @@ impl Collector {
         aircraft_count: u32,
         drain_priority: Option<i32>,
     ) -> anyhow::Result<Self> {
-        let (events, own_events) = mpsc::channel();
+        let events = DrainInbox::default();
         let (stop_signal, stop_receiver) = mpsc::channel();
         let (full_sender, full_batches) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
         // Batches are reused, since fresh memory costs page faults.
-        let (empty_sender, empty_batches) = mpsc::channel();
+        let empty_batches = DrainInbox::default();
         let refusal = postcard::to_stdvec(&Event::PeerRefused { peer: Process::GATEWAY, reason: String::new() })?;
         let monitor = RecordMonitor::new(sources.clone());
+        let (own_events, written_batches) = (events.clone(), empty_batches.clone());
         let drainer = Drainer { sources, own_events, refusal_variant: refusal[0], printed_refusals: HashSet::new() };
         let drain = move || {
             set_permitted_priority(drain_priority);
@@ -101,7 +113,7 @@ impl Collector {
         };
         thread::Builder::new().name("drain".into()).spawn(drain)?;
         let write =
-            move || write_batches(writer, manifest_writer, monitor, aircraft_count, full_batches, &empty_sender);
+            move || write_batches(writer, manifest_writer, monitor, aircraft_count, full_batches, &written_batches);
         let writer_thread = thread::Builder::new().name("record".into()).spawn(write)?;
         Ok(Self { events: EventSender(events), stop_signal, writer_thread })
     }
@@ -115,19 +127,22 @@ impl Collector {
 
 struct Drainer {
     sources: Sources,
-    own_events: Receiver<(u32, TimedEvent)>,
+    own_events: DrainInbox<(u32, TimedEvent)>,
     /// The first byte of an encoded [`Event::PeerRefused`].
     refusal_variant: u8,
     printed_refusals: HashSet<(Process, String)>,
 }
 
 impl Drainer {
-    fn run_drains(mut self, stop: &Receiver<()>, empty_batches: &Receiver<Batch>, full_batches: &SyncSender<Batch>) {
+    fn run_drains(mut self, stop: &Receiver<()>, empty_batches: &DrainInbox<Batch>, full_batches: &SyncSender<Batch>) {
         loop {
             let is_last = stop.recv_timeout(DRAIN_INTERVAL) != Err(RecvTimeoutError::Timeout);
-            let mut batch = empty_batches.try_recv().unwrap_or_default();
+            let mut batch = empty_batches.try_lock().ok().and_then(|mut batches| batches.pop()).unwrap_or_default();
             batch.start_ns = read_monotonic_ns();
             self.drain_sources(&mut batch);
+            // The next drain takes what a preempted sender has locked.
+            let own_events = if is_last { self.own_events.lock().ok() } else { self.own_events.try_lock().ok() };
+            batch.add_events(own_events.map(|mut events| std::mem::take(&mut *events)).unwrap_or_default());
             if full_batches.send(batch).is_err() || is_last {
                 return;
             }
@@ -156,12 +171,6 @@ impl Drainer {
                 source.aircraft.iter().for_each(|&aircraft| batch.add_entry(aircraft, source.process, &buffer));
             }
         }
-        drop(sources);
-        for (aircraft, TimedEvent { process, time_ns, event }) in self.own_events.try_iter() {
-            buffer.clear();
-            encode_entry(time_ns, &event, &mut buffer);
-            batch.add_entry(aircraft, process, &buffer);
-        }
     }
 }
 
@@ -187,7 +196,7 @@ fn write_batches(
     mut monitor: RecordMonitor,
     mut aircraft_count: u32,
     batches: Receiver<Batch>,
-    empty_batches: &Sender<Batch>,
+    empty_batches: &DrainInbox<Batch>,
 ) -> u64 {
     manifest_writer.iter_mut().for_each(|manifest_writer| manifest_writer.advance_state(&mut writer));
     for (drain_index, mut batch) in (0..DRAINS_PER_BLOCK).cycle().zip(batches) {
@@ -202,10 +211,34 @@ fn write_batches(
         }
         monitor.observe_writer(&writer, manifest_writer.as_ref().and_then(ManifestWriter::get_error));
         batch.bytes.clear();
-        let _ = empty_batches.send(batch);
+        empty_batches.lock().expect("no holder panics").push(batch);
     }
     match manifest_writer {
         Some(manifest_writer) => manifest_writer.finish_record(writer, read_monotonic_ns()),
         None => writer.finish_record(read_monotonic_ns()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drain_waits_for_no_sender_and_takes_its_event_later() {
+        let (own_events, empty_batches) = (DrainInbox::default(), DrainInbox::default());
+        EventSender(own_events.clone()).record_event(7, Process::RUNNER, 1, Event::Started { pid: 1 });
+        let drainer = Drainer {
+            sources: Sources::default(),
+            own_events: own_events.clone(),
+            refusal_variant: 0,
+            printed_refusals: HashSet::new(),
+        };
+        let ((stop_signal, stop), (full_sender, full_batches)) = (mpsc::channel(), mpsc::sync_channel(0));
+        let (guards, inbox) = ((own_events.lock(), empty_batches.lock()), empty_batches.clone());
+        thread::spawn(move || drainer.run_drains(&stop, &inbox, &full_sender));
+        assert_eq!(full_batches.recv_timeout(Duration::from_secs(60)).unwrap().chunks, []);
+        drop((guards, stop_signal));
+        let chunks = full_batches.iter().flat_map(|batch| batch.chunks);
+        assert_eq!(Vec::from_iter(chunks.map(|(aircraft, process, _)| (aircraft, process))), [(7, Process::RUNNER)]);
     }
 }
