@@ -150,7 +150,8 @@ impl Supervisor {
 
     /// Returns the mean proportional set size of the running processes other than gateways.
     pub fn measure_mean_pss_kib(&self) -> Option<u64> {
-        let pids = self.owners.iter().filter(|(_, id)| id.process != Process::GATEWAY).map(|(pid, _)| pid);
+        // Each read walks the page tables of its process, and a large fleet has over 10,000.
+        let pids = self.owners.par_iter().filter(|(_, id)| id.process != Process::GATEWAY).map(|(pid, _)| pid);
         let sizes_kib: Vec<_> =
             pids.filter_map(|pid| limits::read_field(&format!("/proc/{pid}/smaps_rollup"), "Pss:")).collect();
         sizes_kib.iter().sum::<u64>().checked_div(sizes_kib.len() as u64)
