@@ -11,8 +11,11 @@ is gigabytes for ten minutes of 400 aircraft, and a script that looked only at e
 
 The options were not timed against each other.
 
+**Shares.** A manifest has the whole fleet's placement, so a host fetches each manifest once for its share, and aircraft with the same hosts go into the same share.
+Replies are compressed. [Measurements](../measurements/offline-interfaces.md#the-check-between-hosts).
+
 **Dead hosts.** A runner listens from its start and sends a byte each second while a call waits, so a host that still flies is told from a dead or
-paused one, and no timeout depends on the size of the record. The first host that answers coordinates. If a host dies during the check,
+paused one, and no timeout depends on the size of the record. The first host that answers coordinates. A failed call is repeated until its host has not replied for 10 s. If a host dies during the check,
 the coordinator starts again without it. A host that returns after the others have left checks alone, and reports the others as lost.
 
 **The price** is that no machine has the whole record for `explain`. So the coordinator also fetches the aircraft with violations.
