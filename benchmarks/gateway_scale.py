@@ -18,6 +18,7 @@ import re
 import resource
 import signal
 import socket
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -33,6 +34,7 @@ REPLICAS = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
 HTTP_PORT = 8080
 START_TIMEOUT_S = 60
 CONSOLE_COUNT = 50
+READ_PATHS = ["/v1/aircraft/0", "/v1/aircraft", "/metrics", "/v1/commands?limit=500", "/v1/commands?aircraft=0"]
 
 
 def list_load_options(aircraft_count: int) -> dict[str, str]:
@@ -40,6 +42,7 @@ def list_load_options(aircraft_count: int) -> dict[str, str]:
     fleet = f"--aircraft-count={aircraft_count}"
     return {
         "idle": "",
+        "reads": "",
         "burst": f"{fleet} --request-count=1 --batch-size={aircraft_count}",
         "queues": "--aircraft-count=64 --request-count=1 --batch-size=3840",
         "steady": f"{fleet} --rate=83 --connection-count=50 --zipf=1",
@@ -54,6 +57,17 @@ def fetch_text(host: str, path: str) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{host}:{HTTP_PORT}{path}", timeout=10) as response:
         return str(response.read().decode())
+
+
+def measure_read_ms(host: str, path: str) -> float:
+    durations_s = []
+    for _ in range(5):
+        # The pause after a snapshot of the fleet is shorter.
+        time.sleep(0.21)
+        start_s = time.monotonic()
+        fetch_text(host, path)
+        durations_s.append(time.monotonic() - start_s)
+    return round(1000 * statistics.median(durations_s), 1)
 
 
 class Gateway:
@@ -146,6 +160,8 @@ def run_case(gateway: Gateway, build_directory: Path, case: str, options: str, d
         urls = ",".join(f"http://{replica}:{HTTP_PORT}" for replica in REPLICAS)
         load_options = f"{options} --urls={urls} --duration-s={duration_s}".split()
         result |= json.loads(subprocess.check_output([build_directory / "examples/command-load", *load_options]))
+    elif case == "reads":
+        result["median_ms"] = {path: measure_read_ms(host, path) for path in READ_PATHS}
     else:
         time.sleep(duration_s)
     stop_event.set()

@@ -10,10 +10,12 @@ use gerrow_journal::{Committed, StageCounts};
 use gerrow_record::CommandState;
 use gerrow_uplink::{AircraftMode, Health};
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 
 type Label<T> = [(&'static str, T); 1];
@@ -33,6 +35,24 @@ const AIRCRAFT_GAUGES: [AircraftGauge; 8] = [
     ("unreachable", "1 while unreachable", |aircraft| Some((aircraft.mode == AircraftMode::Unreachable).into())),
     ("data_age_seconds", "Age of the last report", |aircraft| aircraft.data_age_ms.map(|age_ms| age_ms as f64 / 1e3)),
 ];
+
+/// The series of one metric for one reply, each with distinct labels. A [`Family`] would lock, hash and allocate for each.
+#[derive(Debug)]
+struct SeriesList<Labels, Metric>(Vec<(Labels, Metric)>);
+
+impl<Labels: EncodeLabelSet, Metric: EncodeMetric + TypedMetric> EncodeMetric for SeriesList<Labels, Metric> {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        self.0.iter().try_for_each(|(labels, metric)| metric.encode(encoder.encode_family(labels)?))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        Metric::TYPE
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
 
 pub struct Metrics {
     acknowledgement_seconds: Histogram,
@@ -125,31 +145,26 @@ impl Metrics {
         registry.register("dropped_datagrams", "Datagrams that the socket dropped", self.dropped_datagrams.clone());
 
         for (name, description, get_value) in AIRCRAFT_GAUGES {
-            let family = Family::<Label<u32>, Gauge<f64, AtomicU64>>::default();
-            for (number, value) in fleet.iter().filter_map(|aircraft| Some((aircraft.number, get_value(aircraft)?))) {
-                family.get_or_create(&[("aircraft", number)]).set(value);
-            }
-            registry.register(format!("aircraft_{name}"), description, family);
+            let create_series =
+                |aircraft: &Aircraft| Some(([("aircraft", aircraft.number)], ConstGauge::new(get_value(aircraft)?)));
+            registry.register(
+                format!("aircraft_{name}"),
+                description,
+                SeriesList(fleet.iter().filter_map(create_series).collect()),
+            );
         }
         register_links(&mut registry, fleet);
-        let missed_frames = Family::<Label<u32>, Counter>::default();
-        // A 0 before the first report would look like a reset of the counter, and the next value like new misses.
-        for (number, count) in fleet.iter().filter_map(|aircraft| Some((aircraft.number, aircraft.missed_frame_count?)))
-        {
-            missed_frames.get_or_create(&[("aircraft", number)]).inc_by(count);
-        }
-        let lanes = Family::<[(&str, u32); 2], Gauge>::default();
-        for aircraft in fleet {
-            for (lane, health) in aircraft.processes.iter().filter_map(|process| Some((process.lane?, process.health)))
-            {
-                let labels = [("aircraft", aircraft.number), ("lane", lane as u32)];
-                lanes.get_or_create(&labels).set((health == Health::Healthy).into());
+        let (mut missed_frames, mut lanes, mut names) =
+            (SeriesList(Vec::new()), SeriesList(Vec::new()), SeriesList(Vec::new()));
+        for &Aircraft { number, ref tail_number, missed_frame_count, ref processes, .. } in fleet {
+            // A 0 before the first report would look like a reset of the counter, and the next value like new misses.
+            missed_frames.0.extend(missed_frame_count.map(|count| ([("aircraft", number)], ConstCounter::new(count))));
+            for (lane, health) in processes.iter().filter_map(|process| Some((process.lane?, process.health))) {
+                let labels = [("aircraft", number), ("lane", lane as u32)];
+                lanes.0.push((labels, ConstGauge::new(i64::from(health == Health::Healthy))));
             }
-        }
-        let names = Family::<[(&str, String); 2], Gauge>::default();
-        for Aircraft { number, tail_number, .. } in fleet {
             let tail_number = tail_number.as_ref().map(ToString::to_string).unwrap_or_default();
-            names.get_or_create(&[("aircraft", number.to_string()), ("tail_number", tail_number)]).set(1);
+            names.0.push(([("aircraft", number.to_string()), ("tail_number", tail_number)], ConstGauge::new(1_i64)));
         }
         registry.register("aircraft_info", "1, with the aircraft's tail number", names);
         registry.register("aircraft_lane_healthy", "1 while the lane of actuator:surfaces is healthy", lanes);
@@ -187,11 +202,11 @@ fn register_links(registry: &mut Registry, fleet: &[Aircraft]) {
         ("transmit_bytes_per_second", "To the aircraft", |link| Some(link.kbit_s_to_aircraft * 125.0)),
     ];
     for (name, description, get_value) in gauges {
-        let family = Family::<[(&str, u32); 3], Gauge<f64, AtomicU64>>::default();
+        let mut family = SeriesList(Vec::new());
         for Aircraft { number, links, .. } in fleet {
             for (link, value) in links.iter().filter_map(|link| Some((link, get_value(link)?))) {
                 let labels = [("aircraft", *number), ("link", link.link.into()), ("relay", link.relay.into())];
-                family.get_or_create(&labels).set(value);
+                family.0.push((labels, ConstGauge::new(value)));
             }
         }
         registry.register(format!("link_{name}"), description, family);
