@@ -27,10 +27,6 @@ use serde::{Deserialize, Serialize};
 
 use super::devices::{DeviceLaunch, DriverLaunch};
 
-/// A gateway touches some kilobytes of each aircraft several times a second, which exceeds the reach of the TLB with small
-/// pages. Freed blocks stay in their thread's cache (journal/decisions/ground-path-cost.md).
-const GATEWAY_ALLOCATOR_SETTINGS: &str = "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=256:glibc.malloc.mxfast=0";
-
 /// A byte range of the host's shared memory.
 pub type Region = Range<usize>;
 
@@ -111,9 +107,6 @@ impl Launch {
         let mut command = executable.create_command();
         command.arg0("gerrow").args(["node", &self.aircraft.to_string(), self.process.get_name()]).process_group(0);
         command.stdin(launch_file).stdout(shared_file.try_clone()?).stderr(output.try_clone()?);
-        if self.gateway.is_some() && std::env::var_os("GLIBC_TUNABLES").is_none() {
-            command.env("GLIBC_TUNABLES", GATEWAY_ALLOCATOR_SETTINGS);
-        }
         // Without the capability, the resource limit may still permit the priority.
         let _ = set_priority_capability_inherited(self.priority.is_some());
         // A gateway or a relay faces other networks and contains C code, so its stack and heap addresses stay random.

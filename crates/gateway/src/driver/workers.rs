@@ -15,7 +15,7 @@ const AIRCRAFT_PER_WORKER: usize = 300;
 const MAX_WORKER_COUNT: usize = 11;
 /// A worker is woken for each such share of the remaining work, while commands are in flight.
 const BUSY_WORK_PER_THREAD: Duration = Duration::from_micros(300);
-/// The same otherwise. Waking it, and moving the aircraft's state to its core, makes a turn of heartbeats cost a third more.
+/// The same otherwise. Waking it, and moving the aircraft's state to its core, costs about as much as a turn of heartbeats.
 const IDLE_WORK_PER_THREAD: Duration = Duration::from_millis(4);
 /// The driver works alone for this long, which shows what an item costs.
 const SAMPLE_DURATION: Duration = Duration::from_micros(100);
