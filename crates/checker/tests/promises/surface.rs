@@ -414,3 +414,24 @@ fn p4_stalled_surface_may_catch_up_on_outputs_whose_second_device_is_unrecorded(
     stall_surface(&mut flight, 1200..1400);
     assert_eq!(flight.assert_clean().frames.missed, 0);
 }
+
+/// Bug 1410.
+#[test]
+fn p4_stalled_surface_may_catch_up_on_an_output_that_is_aligned_before_its_last_move() {
+    let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+    let early_processes = [Process::LANES[2], Process::DEVICES[2]];
+    flight.remove_events(&early_processes, 1199..1200);
+    flight.add_event(Process::LANES[2], 1200, 0, Event::Missed { frame: Frame(1199), count: 1 });
+    stall_surface(&mut flight, 1200..1400);
+    let align_event = |timed: TimedEvent| {
+        let is_early = early_processes.contains(&timed.process) && timed.time_ns >= get_time_ns(1200, 0);
+        let (aligned_ns, frame_time_ns) = (timed.time_ns - i64::from(is_early) * (FRAME_NS + 1000), timed.time_ns);
+        RecordedEvent { clock: ClockId::default(), aligned_ns, is_alignment_ambiguous: false, frame_time_ns, timed }
+    };
+    let mut events = Vec::from_iter(flight.sort_events().into_iter().map(align_event));
+    events.sort_by_key(|event| event.aligned_ns);
+    let mut checker = AircraftChecker::new(0, gerrow_law::create_reference_law(), &flight.manifest);
+    events.into_iter().for_each(|event| checker.observe_recorded(event));
+    let report = checker.finish_report();
+    assert!(report.violations.is_empty() && report.frames.missed == 0, "{:?}", report.violations);
+}
