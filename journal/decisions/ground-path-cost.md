@@ -42,7 +42,7 @@ unshare -n sh -c 'ip link set lo up && benchmarks/gateway_scale.py target/releas
 
 | | 8fe79262 | Changed |
 |---|---|---|
-| Idle leader, cores | 1.84; 1.88; 1.66 | 0.83; 0.77; 0.85 |
+| Idle leader, cores | 1.84; 1.88; 1.66 | 0.87; 0.77; 0.85 |
 | Its driver and workers | 1.54; 1.57; 1.36 | 0.73; 0.64; 0.67 |
 | Its replica's thread | 0.17; 0.17; 0.18 | 0.06; 0.06; 0.11 |
 | Its telemetry | 0.08; 0.09; 0.07 | 0.02; 0.02; 0.02 |
@@ -56,7 +56,7 @@ unshare -n sh -c 'ip link set lo up && benchmarks/gateway_scale.py target/releas
 - The threads separate the gains of the replication and of the telemetry. The driver's changes were not measured apart. The balancer's shows no gain.
 - The burst and the failover have not changed beyond the spread. The rows below the idle ones ran with the allocator's settings of the next section.
 - `/metrics` was the slowest read. It filled a locked hash map for each name, and now encodes from a list.
-- On four cores of a busy machine, single runs of the idle leader took 1.10 and 0.67 cores. With 50 consoles at 83 commands a second the changed one took 1.23.
+- On four cores of a busy machine, single runs of the idle leader under the profiler took 1.10 cores, and 0.67 with the changes and those settings. With 50 consoles at 83 commands a second the changed one took 1.23.
 
 ## What failed
 
@@ -99,5 +99,5 @@ The changed build also had other commits. The relays were not measured on a full
   Only fewer heartbeats would halve that, and every silence timeout rests on their rate.
 - **Packets.** At 5 a second from each aircraft, a machine that carries 25,000 should serve about 2,000 aircraft, which leaves room for commands and faults. That is an estimate.
 - **A first start** sends 25 packets to each aircraft that only repeat the `HeadRequest` to its channels, until earlier commands have expired.
-- **A burst without CPU time.** One run put three replicas, the mock and other programs on four cores, at a load near 200. The burst took 20 s, the socket dropped 109,000 packets, and 2,093 of 4,000 commands were refused.
+- **A burst without CPU time.** One run put three replicas, the mock and other programs on four cores, at a load of 100 to 200. The burst took 20 s, the socket dropped 109,000 packets, and 2,093 of 4,000 commands were refused.
   Exactly the others executed. An earlier run on those cores took 3.0 s. The cause was not examined, and 8fe79262 was not run like that.
