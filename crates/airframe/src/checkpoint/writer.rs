@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
 use gerrow_device_store::{Snapshot, Version};
@@ -77,18 +77,21 @@ pub(super) fn iter_newest_writes(writes: &Receiver<CheckpointWrite>) -> impl Ite
     })
 }
 
+type WriteResults = Vec<(CheckpointWrite, io::Result<()>)>;
+
 pub(crate) struct CheckpointWriter {
     threads: Vec<(SyncSender<CheckpointWrite>, JoinHandle<()>)>,
-    pub results: Receiver<(CheckpointWrite, io::Result<()>)>,
+    /// Not a channel, whose real-time receiver would spin for as long as a sender is preempted.
+    results: Arc<Mutex<WriteResults>>,
 }
 
 impl CheckpointWriter {
     /// `wake_reader` is called after each synced write and each failed one.
     pub fn start_threads(aircraft_count: usize, wake_reader: impl Fn() + Clone + Send + 'static) -> io::Result<Self> {
-        let (result_sender, results) = mpsc::channel();
+        let results = Arc::new(Mutex::new(Vec::new()));
         let start_thread = |_| {
             let (sender, writes) = mpsc::sync_channel::<CheckpointWrite>(MAX_QUEUED_WRITE_COUNT);
-            let (result_sender, wake_reader) = (result_sender.clone(), wake_reader.clone());
+            let (results, wake_reader) = (results.clone(), wake_reader.clone());
             let mut states = BTreeMap::<u32, SyncState>::new();
             let perform_write = move |write: CheckpointWrite| {
                 let result = match write.is_synced {
@@ -96,7 +99,8 @@ impl CheckpointWriter {
                     false => write.file.write_slot(Slot::Unsynced, &write.snapshot).map(drop),
                 };
                 let is_urgent = write.is_synced || result.is_err();
-                if result_sender.send((write, result)).is_ok() && is_urgent {
+                results.lock().expect("no holder panics").push((write, result));
+                if is_urgent {
                     wake_reader();
                 }
             };
@@ -112,13 +116,18 @@ impl CheckpointWriter {
         let _ = self.threads[write.aircraft as usize % self.threads.len()].0.try_send(write);
     }
 
-    /// Returns, by aircraft, the version of the last write that has been synced since [`Self::results`] was read.
-    pub fn finish_writes(self) -> BTreeMap<u32, Version> {
-        for (sender, thread) in self.threads {
+    /// Returns none while a thread adds one. The airframe's next tick then gets them.
+    pub fn take_results(&self) -> WriteResults {
+        self.results.try_lock().map(|mut results| std::mem::take(&mut *results)).unwrap_or_default()
+    }
+
+    /// Returns, by aircraft, the version of the last write that has been synced since [`Self::take_results`].
+    pub fn finish_writes(mut self) -> BTreeMap<u32, Version> {
+        for (sender, thread) in self.threads.drain(..) {
             drop(sender);
             let _ = thread.join();
         }
-        let synced = self.results.try_iter().filter(|(write, result)| write.is_synced && result.is_ok());
+        let synced = self.take_results().into_iter().filter(|(write, result)| write.is_synced && result.is_ok());
         synced.map(|(write, _)| (write.aircraft, write.snapshot.version)).collect()
     }
 }

@@ -197,7 +197,7 @@ impl DeviceProcess {
     }
 
     fn receive_write_results(&mut self) {
-        while let Ok((write, result)) = self.io.writer.results.try_recv() {
+        for (write, result) in self.io.writer.take_results() {
             // Another aircraft's periodic write must not end the failure, or the warning would repeat each second.
             let was_failing = self.is_disk_failing;
             self.is_disk_failing = result.is_err() || was_failing && !write.is_synced;
