@@ -1,13 +1,16 @@
 """Commands on one machine whose frames take most of a core, or all of it."""
 
 import contextlib
+import json
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from launcher import CreateFleet, Fleet, Process, Topology, wait_until
+from launcher.processes import run_program
 
 pytestmark = pytest.mark.saturating
 
@@ -35,18 +38,61 @@ def test_services_of_a_dense_host_rank_just_below_the_frames(
     assert [os.sched_getparam(thread_id).sched_priority for thread_id in thread_ids] == [expected_priority] * 4
 
 
-@pytest.mark.open_bug(1010)
-@pytest.mark.intermittent
-def test_fuel_cuts_execute_at_the_most_aircraft_that_a_core_accepts(create_fleet: CreateFleet) -> None:
-    fleet = start_on_one_core(create_fleet, Topology(aircraft_count=36, lane_count=3))
-    # A fleet that never becomes healthy is another effect of the bug, which the assertion then shows.
-    with contextlib.suppress(TimeoutError):
-        wait_until(fleet.is_healthy, "the fleet is healthy", 30)
+def cut_all_fuel(fleet: Fleet, aircraft_count: int, interval_s: float) -> list[str | None]:
+    """Returns each command's state 1.5 s after its submission."""
 
     def cut_fuel(aircraft: int) -> str | None:
-        time.sleep(0.25 * aircraft)
+        time.sleep(interval_s * aircraft)
         reply = fleet.api.post_command(f"cut-{aircraft}", "cut-fuel-valve", aircraft=aircraft, wait_ms=1500)
         return reply.body.get("state")
 
-    with ThreadPoolExecutor(36) as executor:
-        assert list(executor.map(cut_fuel, range(36))) == ["executed"] * 36
+    with ThreadPoolExecutor(aircraft_count) as executor:
+        return list(executor.map(cut_fuel, range(aircraft_count)))
+
+
+def list_suspended_aircraft(fleet: Fleet) -> list[int]:
+    return fleet.api.get_json("/v1/fleet")["hosts"][0]["suspended_aircraft"]
+
+
+def read_counters(fleet: Fleet) -> dict[str, int]:
+    """Stops the fleet, and checks its record."""
+    result = fleet.check_records()
+    assert result.returncode == 0, result.stdout + result.stderr
+    return json.loads((fleet.root / fleet.topology.addresses[0] / "report.json").read_text())["counters"]
+
+
+def test_fuel_cuts_execute_with_36_aircraft_of_three_lanes_on_a_core(create_fleet: CreateFleet) -> None:
+    fleet = start_on_one_core(create_fleet, Topology(aircraft_count=36, lane_count=3))
+    # A fleet with suspended aircraft never becomes healthy.
+    with contextlib.suppress(TimeoutError):
+        wait_until(fleet.is_healthy, "the fleet is healthy", 30)
+    assert cut_all_fuel(fleet, 36, 0.25) == ["executed"] * 36
+
+
+def test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute(create_fleet: CreateFleet) -> None:
+    fleet = start_on_one_core(create_fleet, Topology(aircraft_count=90, lane_count=3))
+    wait_until(lambda: "aircraft flying after" in fleet.machines[0].read_log(), "each aircraft has flown", 90)
+    wait_until(lambda: list_suspended_aircraft(fleet), "the gateway lists suspended aircraft", 30)
+    wait_until(
+        lambda: all(status["accepts_commands"] for status in fleet.api.get_json("/v1/aircraft")["aircraft"]),
+        "the gateway accepts commands",
+        30,
+    )
+    assert cut_all_fuel(fleet, 90, 0.1) == ["executed"] * 90
+    fleet.api.execute_command("turn", "set-heading", value=10)
+    assert read_counters(fleet)["suspended_processes"] > 0
+
+
+def test_stalls_other_programs_and_stopped_processes_suspend_nothing(create_fleet: CreateFleet) -> None:
+    fleet = start_on_one_core(create_fleet, Topology(aircraft_count=8))
+    fleet.wait_until_healthy()
+    pinning = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
+    spin = "import sys, time\nend_s = time.monotonic() + float(sys.argv[1])\nwhile time.monotonic() < end_s: pass"
+    # Above the fleet it is a stall, and at priority 5 it leaves the core no idle time.
+    for policy, priority, duration_s in [*[("--fifo", 60, 0.1)] * 5, ("--fifo", 5, 0.6), ("--other", 0, 2)]:
+        run_program(*pinning, "chrt", policy, str(priority), sys.executable, "-S", "-c", spin, str(duration_s))
+    with fleet.get_process("channel:0", 1).pause(), fleet.get_process("channel:1", 1).pause():
+        fleet.get_process("sensor:0", 2).kill()
+        time.sleep(2)
+    fleet.wait_until_healthy()
+    assert "suspended" not in fleet.machines[0].read_log()

@@ -6,6 +6,7 @@ use gerrow_record::{Frame, Process};
 
 use crate::Promise;
 use crate::context::Context;
+use crate::impairments::SECOND_NS;
 
 #[derive(Clone)]
 pub struct Lane {
@@ -121,7 +122,11 @@ impl Lane {
 
     /// `end` is the end of the window, and `end_ns` that of the record. The window's last frame may not have ended.
     pub fn judge_remainder(&self, context: &mut Context, end: Frame, end_ns: i64) {
-        if let Some(next) = self.next.or(self.get_first_due()).filter(|&next| next + 1 < end)
+        // A suspension lasts until its host has stopped, and the hosts stop within a second of each other.
+        let mut last_intervals = context.impairments.iter_intervals(end_ns.saturating_sub(SECOND_NS)..=end_ns);
+        let is_suspended = last_intervals.any(|interval| interval.is_suspension() && interval.process == self.process);
+        drop(last_intervals);
+        if let Some(next) = self.next.or(self.get_first_due()).filter(|&next| next + 1 < end && !is_suspended)
             && !context.impairments.find_stopped(end_ns..=end_ns).has_any(self.process)
         {
             self.judge_skipped(context, next..end);

@@ -229,6 +229,20 @@ fn p2_acknowledgement_contradicts_a_refusal_also_if_a_gap_hides_the_effect() {
 }
 
 #[test]
+fn p4_lane_must_mark_the_frames_of_a_suspension_unless_that_lasts_until_the_stop() {
+    let create_flight = |end_frame| {
+        let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+        let subject = Process::LANES[2];
+        flight.remove_events(&[subject, Process::DEVICES[2]], 1200..FRAMES.end + 100);
+        flight.add_event(Process::RUNNER, 1200, 0, Event::Suspended { subject, phase: FaultPhase::Start });
+        flight.add_event(Process::RUNNER, end_frame, 0, Event::Suspended { subject, phase: FaultPhase::End });
+        flight
+    };
+    create_flight(FRAMES.end - 10).assert_clean();
+    create_flight(FRAMES.end - 100).assert_violation(P4, "neither applied nor marked missed by lane:2");
+}
+
+#[test]
 fn p5_suspension_ends_with_its_host() {
     let mut flight = create_service_flight();
     for &subject in &Process::CHANNELS[..2] {

@@ -176,6 +176,9 @@ impl Supervisor {
         }
         if has_news {
             self.retain_releases();
+            if let Err(error) = self.update_promoter() {
+                log_warning(format_args!("warning: cannot start a core's scheduling thread: {error}"));
+            }
         }
         self.changes.iter_mut().for_each(|changes| changes.post_updates(&self.plan));
         self.reap_leaving_processes();

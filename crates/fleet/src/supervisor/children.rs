@@ -12,7 +12,7 @@ use gerrow_runtime::Mailbox;
 use gerrow_runtime::process::{ChildExit, read_cpu_time_ns, reap_child};
 use gerrow_runtime::recorder::Ring;
 use rayon::prelude::*;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use super::arena::Allocation;
 use super::changes::Changes;
@@ -65,10 +65,7 @@ impl Child {
     }
 
     pub(super) fn send_signal(&self, signal: Signal) {
-        if let Some(pid) = self.pid.get_pid().and_then(|pid| Pid::from_raw(pid as i32)) {
-            // It can't fail for an unreaped child.
-            let _ = kill_process(pid, signal);
-        }
+        self.pid.send_signal(signal);
     }
 }
 
@@ -159,7 +156,7 @@ impl Supervisor {
 
     pub(super) fn stop_processes(&mut self) {
         self.changes.iter().for_each(Changes::kill_leaving_processes);
-        self.end_suspensions();
+        self.promoter.stop_threads();
         // The lanes go first, or they would record the shutdown of the others as missed frames.
         let (first, rest): (Vec<_>, Vec<_>) = self.iter_processes().partition(|id| id.process.get_lane().is_some());
         // The relays go last, since they forward the others' notices of their stop.
@@ -171,6 +168,7 @@ impl Supervisor {
             let deadline = Instant::now() + STOP_TIMEOUT;
             group.into_iter().for_each(|id| self.reap_before(id, deadline));
         }
+        self.end_suspensions();
     }
 
     /// Waits until the process has exited, and kills it at `deadline`.
@@ -206,11 +204,12 @@ impl Supervisor {
             self.find_executable(id)
                 .and_then(|executable| launch.spawn_process(&executable, &self.plan.arena.file, output))
                 .with_context(|| format!("cannot start {id}"))
+                // The first aircraft can saturate the cores before the last has started, and must be suspendable by then.
+                .inspect(|&pid| self.children[&id].pid.set_pid(Some(pid)))
         };
         let results: Vec<_> = self.spawners.install(|| ids.par_iter().map(spawn_process).collect());
         for (&id, result) in ids.iter().zip(&results) {
             if let (Some(child), &Ok(pid)) = (self.children.get_mut(&id), result) {
-                child.pid.set_pid(Some(pid));
                 child.start_count += 1;
                 self.owners.insert(pid, id);
                 self.changes.iter_mut().for_each(|changes| changes.handle_start(id));

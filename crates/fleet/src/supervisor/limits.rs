@@ -10,18 +10,26 @@ use super::cgroup::CgroupLimits;
 use super::log::log_warning;
 use super::scheduling::MIN_FRAME_PRIORITY;
 
-/// 40 aircraft. More would saturate the core, and at real-time priority starve the rest of the machine.
+/// 40 aircraft, for a host that does not measure their cost. More can saturate the core.
 const MAX_PROCESSES_PER_CORE: usize = 40 * 13;
+/// 100 aircraft, for a host whose cores suspend those that don't fit. Beyond this, the suspended ones fill the core.
+const MAX_SHEDDABLE_PROCESSES_PER_CORE: usize = 100 * 13;
 /// A lower bound, with the recorder ring and the kernel's share.
 const MEMORY_PER_PROCESS_KIB: u64 = 600;
 /// Besides the MAVLink sockets: the journal and the HTTP connections.
 const SPARE_DESCRIPTOR_COUNT: u64 = 256;
 
 /// Raises the soft limits, which children inherit, and checks the limits, the cores and the memory.
-pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_count: u64) -> anyhow::Result<()> {
+pub fn prepare_machine(
+    process_count: usize,
+    core_count: usize,
+    sheds_by_core: bool,
+    mavlink_socket_count: u64,
+) -> anyhow::Result<()> {
     let cgroup = CgroupLimits::read_own();
     let available_kib = read_field("/proc/meminfo", "MemAvailable:").unwrap_or(u64::MAX);
-    check_capacity(process_count, core_count, available_kib, &cgroup)?;
+    let max_processes_per_core = if sheds_by_core { MAX_SHEDDABLE_PROCESSES_PER_CORE } else { MAX_PROCESSES_PER_CORE };
+    check_capacity(process_count, (core_count, max_processes_per_core), available_kib, &cgroup)?;
     if let Some(millicores) = cgroup.cpu_millicores.filter(|&millicores| millicores < core_count as u64 * 1000) {
         log_warning(format_args!(
             "warning: the cgroup's CPU quota is {} of {core_count} cores, and the kernel stops every process whenever \
@@ -49,17 +57,16 @@ pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_c
         "a process needs up to {descriptor_count} open files, and the limit is {limit}; raise `ulimit -Hn` \
          (LimitNOFILE= under systemd)"
     );
-    raise_limit(Resource::Rtprio);
     Ok(())
 }
 
 fn check_capacity(
     process_count: usize,
-    core_count: usize,
+    (core_count, max_processes_per_core): (usize, usize),
     available_kib: u64,
     cgroup: &CgroupLimits,
 ) -> anyhow::Result<()> {
-    let needed_core_count = process_count.div_ceil(MAX_PROCESSES_PER_CORE);
+    let needed_core_count = process_count.div_ceil(max_processes_per_core);
     ensure!(
         core_count >= needed_core_count,
         "{process_count} processes need at least {needed_core_count} cores, and {core_count} are available; use fewer \
@@ -93,9 +100,9 @@ fn check_capacity(
     Ok(())
 }
 
-/// Returns the highest permitted real-time priority, or 0, and warns if that is too low. Call it after
-/// [`prepare_machine`], which raises the limit.
+/// Raises the soft limit on the real-time priority. Returns the highest permitted one, or 0, and warns if that is too low.
 pub fn check_permitted_priority() -> i32 {
+    raise_limit(Resource::Rtprio);
     let priority = find_max_realtime_priority().unwrap_or(0);
     if priority < MIN_FRAME_PRIORITY {
         log_warning(format_args!(
@@ -148,8 +155,9 @@ mod tests {
             (None, Some(100 << 20), Some("100 MiB is the cgroup's limit")),
         ] {
             let cgroup = CgroupLimits { cpu_millicores, memory_bytes, task_count: None };
-            let error =
-                check_capacity(MAX_PROCESSES_PER_CORE, 32, u64::MAX, &cgroup).err().map(|error| error.to_string());
+            let error = check_capacity(MAX_PROCESSES_PER_CORE, (32, MAX_PROCESSES_PER_CORE), u64::MAX, &cgroup)
+                .err()
+                .map(|error| error.to_string());
             assert_eq!(error.is_some(), expected.is_some(), "{error:?}");
             assert!(error.iter().zip(expected).all(|(error, text)| error.contains(text)), "{error:?}");
         }

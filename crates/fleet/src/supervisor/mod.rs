@@ -13,6 +13,7 @@ mod child;
 mod children;
 mod collector;
 mod config;
+mod core_shedding;
 mod devices;
 mod gateway_launch;
 mod gossip;
@@ -193,24 +194,28 @@ impl Supervisor {
             };
             self.archiver = Some(archiver::Archiver::start_thread(mirror, archive_pass_count)?);
         }
-        self.promoter = Promoter::start_threads(self.iter_scheduled_aircraft())?;
+        self.update_promoter()?;
         let (deployed, others): (Vec<_>, Vec<_>) =
             self.iter_processes().partition(|&id| self.get_release(id).is_some());
         self.spawn_processes(&others)?;
         Ok(self.start_changes(deployed)?)
     }
 
-    fn iter_scheduled_aircraft(&self) -> impl Iterator<Item = ScheduledAircraft> {
-        self.plan.assignments.iter().filter_map(|(&aircraft, &assignment)| {
+    /// Gives the cores' threads the current aircraft and processes.
+    fn update_promoter(&mut self) -> std::io::Result<()> {
+        let shedding = self.create_shedding_context();
+        let aircraft = self.plan.assignments.iter().filter_map(|(&aircraft, &assignment)| {
             let get_child = |process| self.children.get(&ProcessId { aircraft, process });
-            let children = self.get_fleet().topology.iter_onboard().filter_map(get_child);
+            let processes = self.plan.addresses.fleet.topology.iter_onboard();
             Some(ScheduledAircraft {
+                number: aircraft,
                 assignment,
                 phase_offset_ns: self.plan.guess_clock_offset_ns(aircraft),
                 lane_ring: get_child(Process::SURFACES)?.ring.clone(),
-                pids: children.map(|child| child.pid.clone()).collect(),
+                pids: processes.filter_map(|process| Some((process, get_child(process)?.pid.clone()))).collect(),
             })
-        })
+        });
+        self.promoter.update_threads(aircraft, shedding)
     }
 
     /// Returns the fleet with the configurations that this host has installed.
@@ -276,10 +281,17 @@ impl Supervisor {
         Some(self.children.get(&self.normalize_id(id))?.ring.get_progress())
     }
 
-    /// Returns the aircraft that have a lane on this host which is not applying outputs.
+    /// Returns the aircraft that have a lane on this host which is not applying outputs, except those that have flown and
+    /// are suspended.
     pub fn list_inactive_aircraft(&self) -> Vec<u32> {
         let lanes = self.children.iter().filter(|(id, _)| id.process.get_lane().is_some());
-        let inactive = lanes.filter(|(_, child)| !child.ring.get_progress().is_flying).map(|(id, _)| id.aircraft);
+        let has_flown = |id: ProcessId| {
+            let first_lane = self.get_progress(ProcessId { process: Process::SURFACES, ..id });
+            first_lane.or(self.get_progress(id)).is_some_and(|progress| progress.applied_count > 0)
+        };
+        let inactive = lanes.filter(|(_, child)| !child.ring.get_progress().is_flying).map(|(&id, _)| id);
+        let inactive =
+            inactive.filter(|&id| !(self.shedder.suspended.contains(&id) && has_flown(id))).map(|id| id.aircraft);
         Vec::from_iter(inactive.collect::<BTreeSet<_>>())
     }
 

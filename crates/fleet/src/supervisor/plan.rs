@@ -24,7 +24,8 @@ use super::gateway_launch::{list_replica_links, prepare_gateway};
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::ports::{PortProbe, check_mavlink_ports};
 use super::scheduling::{
-    Assignment, MIN_FRAME_PRIORITY, assign_added_aircraft, assign_aircraft, select_service_priority,
+    Assignment, MIN_FRAME_PRIORITY, assign_added_aircraft, assign_aircraft, count_service_cores,
+    select_service_priority,
 };
 use super::{RuntimeOptions, SupervisorConfig, get_gateway_directory, limits};
 use crate::{AddressBook, MAX_ADDED_HOST_COUNT, ProcessId};
@@ -70,6 +71,8 @@ pub struct Plan {
     pub assignments: BTreeMap<u32, Assignment>,
     /// Those on which to pin aircraft.
     usable_cores: Vec<usize>,
+    /// The first this many of those are left to the services.
+    service_core_count: usize,
     /// By first aircraft.
     pub gateways: BTreeMap<u32, GatewayLaunch>,
     address_table: Arc<Allocation>,
@@ -83,6 +86,8 @@ pub struct Plan {
     pub links: BTreeMap<u32, Arc<Allocation>>,
     pub addresses: AddressBook,
     pub options: RuntimeOptions,
+    /// See [`super::core_shedding`].
+    pub sheds_by_core: bool,
     fingerprint: Fingerprint,
     /// Measured once, so that the timers of an aircraft's processes coincide and share one interrupt.
     wall_offset_ns: i64,
@@ -127,20 +132,30 @@ impl Plan {
             usable_cores,
             addresses,
             options,
+            sheds_by_core: false,
+            service_core_count: 0,
         };
         for aircraft in Vec::from_iter(plan.addresses.fleet.iter_aircraft()) {
             plan.place_aircraft(aircraft).context("cannot allocate the processes' shared memory")?;
         }
         plan.place_gateways()?;
         plan.add_device_process()?;
-        plan.check_machine()?;
         let mut ids: Vec<_> = plan.processes.keys().copied().filter(|id| id.process.is_onboard()).collect();
         ids.dedup_by_key(|id| id.aircraft);
         let needs_priority = options.uses_realtime && !ids.is_empty();
         let permitted_priority = if needs_priority { limits::check_permitted_priority() } else { 0 };
         if options.pins_aircraft {
-            plan.assignments = assign_aircraft(&plan.addresses.fleet, ids, &plan.usable_cores, permitted_priority);
+            plan.assignments =
+                assign_aircraft(&plan.addresses.fleet, ids.clone(), &plan.usable_cores, permitted_priority);
         }
+        let is_ranked = |assignment: &Assignment| assignment.promoted_priority > assignment.priority;
+        plan.sheds_by_core = options.sheds_overload && plan.assignments.values().any(is_ranked);
+        if plan.sheds_by_core && plan.get_service_priority().is_some() && options.core_count.is_none() {
+            plan.service_core_count = count_service_cores(plan.usable_cores.len());
+            let cores = &plan.usable_cores[plan.service_core_count..];
+            plan.assignments = assign_aircraft(&plan.addresses.fleet, ids, cores, permitted_priority);
+        }
+        plan.check_machine()?;
         Ok(plan)
     }
 
@@ -151,6 +166,7 @@ impl Plan {
         limits::prepare_machine(
             self.processes.len(),
             self.usable_cores.len(),
+            self.sheds_by_core,
             mavlink_socket_count.unwrap_or(0) as u64,
         )?;
         // Binding here gives one message for a port in use instead of one from each process.
@@ -180,7 +196,8 @@ impl Plan {
         if !onboard.any(|process| self.processes.contains_key(&ProcessId { aircraft, process })) {
             self.assignments.remove(&aircraft);
         } else if self.options.pins_aircraft && !self.assignments.contains_key(&aircraft) {
-            self.assignments.insert(aircraft, assign_added_aircraft(&self.assignments, &self.usable_cores));
+            let cores = &self.usable_cores[self.service_core_count..];
+            self.assignments.insert(aircraft, assign_added_aircraft(&self.assignments, cores));
         }
         Ok(())
     }

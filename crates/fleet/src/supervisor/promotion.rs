@@ -3,7 +3,7 @@
 //! Priorities fall in the order of a core's phases, which is the order of the deadlines except where one *cycle* of
 //! phases follows another. So a thread on each core *promotes* the aircraft whose frame of the previous cycle is
 //! unfinished above all others, until their next frame begins. Without a backlog it changes nothing
-//! (journal/decisions/deadline-order.md).
+//! (journal/decisions/deadline-order.md). The same thread runs the core's [`CoreShedder`].
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,13 +12,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
-use gerrow_record::{FRAME_NS, Frame};
+use gerrow_record::{FRAME_NS, Frame, Process};
 use gerrow_runtime::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
 use gerrow_runtime::process::{enter_frame_scheduling, replace_realtime_priority};
 use gerrow_runtime::recorder::Ring;
+use rustix::process::{Pid, Signal, kill_process};
 
+use super::core_shedding::{CoreShedder, SheddingContext};
 use super::scheduling::Assignment;
 
 /// The time from the start of a cycle to the promotions, in which the last frame of the previous cycle normally ends.
@@ -39,14 +42,22 @@ impl SharedPid {
     pub fn set_pid(&self, pid: Option<u32>) {
         self.0.store(pid.unwrap_or(0), Relaxed);
     }
+
+    pub fn send_signal(&self, signal: Signal) {
+        if let Some(pid) = self.get_pid().and_then(|pid| Pid::from_raw(pid as i32)) {
+            // It can't fail for an unreaped child.
+            let _ = kill_process(pid, signal);
+        }
+    }
 }
 
 pub struct ScheduledAircraft {
+    pub number: u32,
     pub assignment: Assignment,
     /// Frame time minus host time, at the phase for which the priority was assigned.
     pub phase_offset_ns: i64,
     pub lane_ring: Ring,
-    pub pids: Vec<SharedPid>,
+    pub pids: Vec<(Process, SharedPid)>,
 }
 
 impl ScheduledAircraft {
@@ -62,36 +73,58 @@ impl ScheduledAircraft {
         let Assignment { priority, promoted_priority, .. } = self.assignment;
         let (old, new) = if is_promoted { (priority, promoted_priority) } else { (promoted_priority, priority) };
         // A process that is starting, or that its watchdog has lowered, has neither priority and keeps its own.
-        self.pids.iter().filter_map(SharedPid::get_pid).for_each(|pid| replace_realtime_priority(pid, old, new));
+        let pids = self.pids.iter().filter_map(|(_, pid)| pid.get_pid());
+        pids.for_each(|pid| replace_realtime_priority(pid, old, new));
     }
 }
 
-/// Dropping it ends the threads.
+/// A core's aircraft in the order of their phases, and then those that were added in flight.
+type CoreUpdate = (Vec<ScheduledAircraft>, Option<SheddingContext>);
+
 #[derive(Default)]
 pub struct Promoter {
-    stop_senders: Vec<Sender<()>>,
+    /// By core.
+    updates: BTreeMap<usize, Sender<CoreUpdate>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Promoter {
-    /// `aircraft` is in the order of the phases.
-    pub fn start_threads(aircraft: impl Iterator<Item = ScheduledAircraft>) -> io::Result<Self> {
-        let mut aircraft_by_core: BTreeMap<usize, Vec<_>> = BTreeMap::new();
-        for aircraft in aircraft.filter(|aircraft| aircraft.assignment.promoted_priority > aircraft.assignment.priority)
-        {
-            aircraft_by_core.entry(aircraft.assignment.core).or_default().push(aircraft);
+    /// Gives each core's thread its current aircraft, and starts one for each core whose aircraft are ranked. Without
+    /// `shedding`, the threads suspend nothing.
+    pub fn update_threads(
+        &mut self,
+        aircraft: impl Iterator<Item = ScheduledAircraft>,
+        shedding: Option<SheddingContext>,
+    ) -> io::Result<()> {
+        let mut aircraft_by_core = BTreeMap::from_iter(self.updates.keys().map(|&core| (core, Vec::new())));
+        aircraft.for_each(|aircraft| aircraft_by_core.entry(aircraft.assignment.core).or_default().push(aircraft));
+        for (core, aircraft) in aircraft_by_core {
+            if let Some(sender) = self.updates.get(&core) {
+                let _ = sender.send((aircraft, shedding.clone()));
+            } else if aircraft[0].assignment.promoted_priority > aircraft[0].assignment.priority {
+                let (sender, updates) = mpsc::channel();
+                let shedder = shedding.clone().map(|context| CoreShedder::start_probe(core, context)).transpose()?;
+                let run_thread = move || promote_backlog(aircraft, shedder, &updates);
+                self.threads.push(std::thread::Builder::new().name("promoter".into()).spawn(run_thread)?);
+                self.updates.insert(core, sender);
+            }
         }
-        let mut promoter = Self::default();
-        for aircraft in aircraft_by_core.into_values() {
-            let (stop_sender, stop) = mpsc::channel();
-            std::thread::Builder::new().name("promoter".into()).spawn(move || promote_backlog(&aircraft, &stop))?;
-            promoter.stop_senders.push(stop_sender);
-        }
-        Ok(promoter)
+        Ok(())
+    }
+
+    /// Returns once no thread can suspend a process any more.
+    pub fn stop_threads(&mut self) {
+        self.updates.clear();
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
-/// Runs for the aircraft of one core, until `stop` disconnects.
-fn promote_backlog(aircraft: &[ScheduledAircraft], stop: &Receiver<()>) {
+/// Runs for the aircraft of one core, until `updates` disconnects.
+fn promote_backlog(
+    mut aircraft: Vec<ScheduledAircraft>,
+    mut shedder: Option<CoreShedder>,
+    updates: &Receiver<CoreUpdate>,
+) {
     let ScheduledAircraft { assignment, phase_offset_ns, .. } = aircraft[0];
     // On the core itself, so that it runs first after a stall and no other core's stall delays it.
     enter_frame_scheduling(Some(assignment.core), Some(assignment.promoted_priority + 1));
@@ -103,25 +136,35 @@ fn promote_backlog(aircraft: &[ScheduledAircraft], stop: &Receiver<()>) {
         let cycle = Frame::from_time_ns(now_ns + cycle_offset_ns);
         if last_cycle.replace(cycle) != Some(cycle) {
             limit_ns = now_ns + MAX_PROMOTION_NS;
+            shedder.iter_mut().for_each(|shedder| shedder.observe_cycle(&aircraft));
         }
         let mut deadline_ns = (cycle + 1).get_start_ns() - cycle_offset_ns;
         for (aircraft, is_promoted) in aircraft.iter().zip(&mut promoted_flags) {
-            let end_ns = aircraft.find_promotion_end_ns(cycle, now_ns, limit_ns);
+            let is_suspended = shedder.as_ref().is_some_and(|shedder| shedder.is_suspended(aircraft.number));
+            let end_ns = aircraft.find_promotion_end_ns(cycle, now_ns, limit_ns).filter(|_| !is_suspended);
             if std::mem::replace(is_promoted, end_ns.is_some()) != *is_promoted {
                 aircraft.set_promoted(*is_promoted);
             }
             deadline_ns = end_ns.map_or(deadline_ns, |end_ns| end_ns.min(deadline_ns));
         }
-        let timeout = Duration::from_nanos((deadline_ns - read_monotonic_ns()).max(0) as u64);
-        if stop.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected) {
-            return;
+        match updates.recv_timeout(Duration::from_nanos((deadline_ns - read_monotonic_ns()).max(0) as u64)) {
+            Ok((current_aircraft, shedding)) => {
+                let promoted = aircraft.iter().zip(&promoted_flags).filter(|&(_, &is_promoted)| is_promoted);
+                promoted.for_each(|(aircraft, _)| aircraft.set_promoted(false));
+                (promoted_flags, aircraft) = (vec![false; current_aircraft.len()], current_aircraft);
+                if let Some((shedder, context)) = shedder.as_mut().zip(shedding) {
+                    shedder.replace_aircraft(&aircraft, context);
+                }
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use gerrow_record::{Event, Process};
+    use gerrow_record::Event;
     use gerrow_runtime::SharedMemory;
     use gerrow_runtime::recorder::Recorder;
 
@@ -132,7 +175,8 @@ mod tests {
         let lane_ring = Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1)).unwrap());
         let mut recorder = Recorder::new(lane_ring.clone(), Process::SURFACES);
         let (assignment, phase_ns) = (Assignment { core: 0, priority: 11, promoted_priority: 13 }, FRAME_NS * 3 / 4);
-        let aircraft = ScheduledAircraft { assignment, phase_offset_ns: -phase_ns, lane_ring, pids: Vec::new() };
+        let aircraft =
+            ScheduledAircraft { number: 0, assignment, phase_offset_ns: -phase_ns, lane_ring, pids: Vec::new() };
         let (cycle, now_ns) = (Frame(10), Frame(10).get_start_ns() + PROMOTION_DELAY_NS);
         let end_ns = cycle.get_start_ns() + phase_ns - WAKEUP_LATENCY_NS;
         assert_eq!(aircraft.find_promotion_end_ns(cycle, now_ns, i64::MAX), None);

@@ -24,6 +24,12 @@ pub fn select_service_priority(process_count: usize, core_count: usize) -> Optio
     (process_count > core_count * DENSE_PROCESSES_PER_CORE).then_some(SERVICE_PRIORITY)
 }
 
+/// Returns how many of a dense host's cores get no aircraft. The services take about this share anyway, and a thread of
+/// normal priority, such as the journal's, can't collect it from the gaps of several cores.
+pub fn count_service_cores(core_count: usize) -> usize {
+    core_count / 8
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Assignment {
     pub core: usize,

@@ -144,7 +144,8 @@ fn supervise_processes(
         starting_gateways.retain(|id| !announce_gateway(supervisor, id.aircraft));
         if !is_flying && supervisor.list_inactive_aircraft().is_empty() {
             is_flying = true;
-            let aircraft_count = supervisor.iter_processes().filter(|id| id.process == Process::SURFACES).count();
+            let lanes = supervisor.iter_processes().filter(|id| id.process == Process::SURFACES);
+            let aircraft_count = lanes.filter(|id| !supervisor.shedder.suspended.contains(id)).count();
             if aircraft_count > 0 {
                 log_status(format_args!(
                     "{aircraft_count} aircraft flying after {:.1} s.",

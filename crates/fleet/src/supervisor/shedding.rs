@@ -3,16 +3,23 @@
 //! Beyond its capacity a host makes every frame late, so no aircraft flies. Each host decides alone, and suspends the
 //! aircraft with the highest numbers first, so that all hosts keep the same ones. To its peers a suspended process is
 //! paused. A host suspends at most one process of each redundant group, and never a discrete actuator.
+//!
+//! For a fleet on one host at real-time priority, [`super::core_shedding`] decides instead, and this applies the result.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Mutex;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use gerrow_record::{Event, FRAME_NS, FaultPhase, Process, ProcessSet};
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::process::list_allowed_cores;
 use procfs::CurrentSI;
 
 use super::Supervisor;
+use super::core_shedding::{Decision, SheddingContext, get_suspendable_processes};
 use super::log::log_warning;
+use super::promotion::SharedPid;
 use crate::ProcessId;
 
 const INTERVAL_NS: i64 = 25 * FRAME_NS;
@@ -24,6 +31,8 @@ const COLLAPSED_MISSED_SHARE: f64 = 0.4;
 const MAX_MISSED_SHARE: f64 = 0.03;
 /// Below this, a frame's four hops fit its deadline, so missed frames have another cause, such as absent peers.
 const HIGH_WAIT_SHARE: f64 = 0.25;
+/// Below this, the waits come from bursts or from the physical host's stalls, and a suspension would only cost frames.
+const SATURATED_UTILIZATION: f64 = 0.9;
 /// Aircraft resume up to this at once, and beyond it by probing. At about 0.85, one stall makes every frame late.
 const TARGET_UTILIZATION: f64 = 0.7;
 /// Short waits on a core that is this busy show that programs of a lower priority fill it.
@@ -47,10 +56,12 @@ struct Load {
     wait_share: f64,
     /// Of the busiest core on which one of them ran.
     utilization: f64,
+    /// Of the core of the mean process.
+    mean_utilization: f64,
 }
 
 /// Of a host on which no process runs to be measured, as when all that it had kept have moved away.
-const NO_LOAD: Load = Load { missed_share: 0.0, wait_share: 0.0, utilization: 0.01 };
+const NO_LOAD: Load = Load { missed_share: 0.0, wait_share: 0.0, utilization: 0.01, mean_utilization: 0.01 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum State {
@@ -77,8 +88,10 @@ impl State {
         }
     }
 
-    fn compute_next(self, Load { missed_share, wait_share, utilization }: Load) -> Self {
-        let is_overloaded = wait_share > HIGH_WAIT_SHARE && missed_share > MAX_MISSED_SHARE;
+    fn compute_next(self, Load { missed_share, wait_share, utilization, mean_utilization }: Load) -> Self {
+        let is_overloaded = wait_share > HIGH_WAIT_SHARE
+            && missed_share > MAX_MISSED_SHARE
+            && mean_utilization >= SATURATED_UTILIZATION;
         let is_collapsed = is_overloaded && missed_share > COLLAPSED_MISSED_SHARE;
         let has_hidden_headroom = utilization >= FULL_UTILIZATION && wait_share < LOW_WAIT_SHARE;
         let suspend_more = |probe_delay: u32| {
@@ -120,12 +133,28 @@ pub(super) struct Shedder {
     /// By core.
     idle_times_ms: Vec<u64>,
     pub suspended: BTreeSet<ProcessId>,
+    /// As last logged and reported.
+    published_aircraft: BTreeSet<u32>,
+    decision_sender: Sender<Decision>,
+    /// The mutex only makes the supervisor `Sync`.
+    decisions: Mutex<Receiver<Decision>>,
 }
 
 impl Shedder {
     pub fn new() -> Self {
-        let (state, applied_counts, wait_times_ns, idle_times_ms, suspended) = Default::default();
-        Self { state, last_time_ns: read_monotonic_ns(), applied_counts, wait_times_ns, idle_times_ms, suspended }
+        let (state, applied_counts, wait_times_ns, idle_times_ms, suspended, published_aircraft) = Default::default();
+        let (last_time_ns, (decision_sender, decisions)) = (read_monotonic_ns(), mpsc::channel());
+        Self {
+            state,
+            last_time_ns,
+            applied_counts,
+            wait_times_ns,
+            idle_times_ms,
+            suspended,
+            published_aircraft,
+            decision_sender,
+            decisions: decisions.into(),
+        }
     }
 }
 
@@ -143,6 +172,7 @@ fn read_idle_times_ms() -> Vec<u64> {
 impl Supervisor {
     /// Measures the host's load twice a second, and suspends or resumes processes.
     pub fn shed_overload(&mut self) {
+        self.apply_core_decisions();
         // Supervisors that share a machine measure the same intervals, and so decide alike.
         let (now_ns, last_ns) = (read_monotonic_ns(), self.shedder.last_time_ns);
         if now_ns / INTERVAL_NS <= (last_ns + INTERVAL_NS / 2) / INTERVAL_NS || !self.plan.options.sheds_overload {
@@ -150,6 +180,42 @@ impl Supervisor {
         }
         let elapsed = Duration::from_nanos((now_ns - last_ns) as u64);
         self.shedder.last_time_ns = now_ns;
+        if !self.plan.sheds_by_core {
+            self.decide_for_host(elapsed);
+        }
+        // A suspended process may have been restarted.
+        self.shedder.suspended.iter().for_each(|&id| self.apply_pause(id));
+        self.publish_suspensions();
+    }
+
+    pub(super) fn create_shedding_context(&self) -> Option<SheddingContext> {
+        let own_pid = SharedPid::default();
+        own_pid.set_pid(Some(std::process::id()));
+        let services = self.children.iter().filter(|(id, _)| !id.process.is_onboard());
+        let aircraft_core_count =
+            BTreeSet::from_iter(self.plan.assignments.values().map(|assignment| assignment.core)).len();
+        self.plan.sheds_by_core.then(|| SheddingContext {
+            decisions: self.shedder.decision_sender.clone(),
+            service_pids: services.map(|(_, child)| child.pid.clone()).chain([own_pid]).collect(),
+            aircraft_core_count,
+            free_core_count: list_allowed_cores().map_or(0, |cores| cores.len().saturating_sub(aircraft_core_count)),
+        })
+    }
+
+    fn apply_core_decisions(&mut self) {
+        while let Ok(decision) = self.shedder.decisions.get_mut().expect("no holder panics").try_recv() {
+            let (aircraft, phase, time_ns) = match decision {
+                Decision::Suspended { aircraft, time_ns } => (aircraft, FaultPhase::Start, time_ns),
+                Decision::Resume { aircraft } => (aircraft, FaultPhase::End, read_monotonic_ns()),
+            };
+            let processes = self.get_fleet().topology.iter_onboard();
+            for process in processes.filter(|&process| get_suspendable_processes().has_any(process)) {
+                self.set_suspension(ProcessId { aircraft, process }, phase, time_ns);
+            }
+        }
+    }
+
+    fn decide_for_host(&mut self, elapsed: Duration) {
         let missed_share = self.measure_missed_share(elapsed);
         if self.shedder.state == State::Normal && missed_share <= MAX_MISSED_SHARE {
             return self.shedder.wait_times_ns.clear();
@@ -159,7 +225,11 @@ impl Supervisor {
         let mut units = self.list_sheddable_units();
         let kept_count = (units.len() as f64 * self.shedder.state.get_kept_share()).round() as usize;
         let shed_units = units.split_off(if units.len() < MIN_AIRCRAFT_COUNT { units.len() } else { kept_count });
-        self.set_suspended(shed_units.into_iter().flatten().collect());
+        let suspended = BTreeSet::from_iter(shed_units.into_iter().flatten());
+        for id in &suspended ^ &self.shedder.suspended {
+            let phase = if suspended.contains(&id) { FaultPhase::Start } else { FaultPhase::End };
+            self.set_suspension(id, phase, read_monotonic_ns());
+        }
     }
 
     /// A lane counts once it has applied an output, so a cold start is no overload.
@@ -194,7 +264,8 @@ impl Supervisor {
         let (waits, idle_times): (Vec<_>, Vec<_>) = samples.into_iter().filter_map(measure_process).unzip();
         let utilization = (1.0 - idle_times.iter().min()?.div_duration_f64(elapsed)).max(0.01);
         let wait_share = waits.iter().sum::<Duration>().div_duration_f64(elapsed * waits.len() as u32);
-        Some(Load { missed_share, wait_share, utilization })
+        let mean_idle_share = idle_times.iter().sum::<Duration>().div_duration_f64(elapsed * waits.len() as u32);
+        Some(Load { missed_share, wait_share, utilization, mean_utilization: 1.0 - mean_idle_share })
     }
 
     /// Returns, in ascending order, this host's frame path of each aircraft that can fly without it.
@@ -208,34 +279,37 @@ impl Supervisor {
         ids.chunk_by(|first, second| first.aircraft == second.aircraft).filter(has_spares).map(Vec::from).collect()
     }
 
-    /// Call it before a stop, which resumes every process.
+    /// Call it after a stop. A suspended process has then run only to exit.
     pub(super) fn end_suspensions(&mut self) {
-        for id in std::mem::take(&mut self.shedder.suspended) {
-            let event = Event::Suspended { subject: id.process, phase: FaultPhase::End };
-            self.get_event_sender().record_event(id.aircraft, Process::RUNNER, read_monotonic_ns(), event);
+        self.apply_core_decisions();
+        let time_ns = read_monotonic_ns();
+        for id in self.shedder.suspended.clone() {
+            self.set_suspension(id, FaultPhase::End, time_ns);
         }
     }
 
-    fn set_suspended(&mut self, suspended: BTreeSet<ProcessId>) {
-        let previous = std::mem::replace(&mut self.shedder.suspended, suspended.clone());
-        for &id in previous.symmetric_difference(&suspended) {
-            let phase = if suspended.contains(&id) { FaultPhase::Start } else { FaultPhase::End };
-            let event = Event::Suspended { subject: id.process, phase };
-            self.get_event_sender().record_event(id.aircraft, Process::RUNNER, read_monotonic_ns(), event);
+    fn set_suspension(&mut self, id: ProcessId, phase: FaultPhase, time_ns: i64) {
+        let suspended = &mut self.shedder.suspended;
+        let _ = if phase == FaultPhase::Start { suspended.insert(id) } else { suspended.remove(&id) };
+        let event = Event::Suspended { subject: id.process, phase };
+        self.get_event_sender().record_event(id.aircraft, Process::RUNNER, time_ns, event);
+        self.apply_pause(id);
+    }
+
+    fn publish_suspensions(&mut self) {
+        let aircraft_numbers = BTreeSet::from_iter(self.shedder.suspended.iter().map(|id| id.aircraft));
+        if aircraft_numbers == self.shedder.published_aircraft {
+            return;
         }
-        // A suspended process may have been restarted.
-        previous.union(&suspended).for_each(|&id| self.apply_pause(id));
-        if previous != suspended {
-            let aircraft_numbers = BTreeSet::from_iter(suspended.iter().map(|id| id.aircraft));
-            match aircraft_numbers.first() {
-                Some(first) => log_warning(format_args!(
-                    "warning: this host is overloaded, and has suspended its part of {} aircraft, from aircraft {first} on",
-                    aircraft_numbers.len()
-                )),
-                None => log_warning(format_args!("This host is no longer overloaded.")),
-            }
-            self.changes.iter().for_each(|changes| changes.store.set_suspended_aircraft(aircraft_numbers.clone()));
+        match aircraft_numbers.first() {
+            Some(first) => log_warning(format_args!(
+                "warning: this host is overloaded, and has suspended its part of {} aircraft, from aircraft {first} on",
+                aircraft_numbers.len()
+            )),
+            None => log_warning(format_args!("This host is no longer overloaded.")),
         }
+        self.changes.iter().for_each(|changes| changes.store.set_suspended_aircraft(aircraft_numbers.clone()));
+        self.shedder.published_aircraft = aircraft_numbers;
     }
 }
 
@@ -247,12 +321,16 @@ fn is_in_frame_path(process: Process) -> bool {
 mod tests {
     use super::*;
 
+    fn create_load(missed_share: f64, wait_share: f64, utilization: f64) -> Load {
+        Load { missed_share, wait_share, utilization, mean_utilization: utilization }
+    }
+
     /// Returns the kept share after each of 1,000 intervals, on cores that fit `capacity` of the aircraft.
     fn list_kept_shares(state: &mut State, capacity: f64) -> Vec<f64> {
         let run_interval = |_| {
             let utilization = state.get_kept_share() / capacity;
             let (missed_share, wait_share) = if utilization > 0.9 { (0.9, 0.5) } else { (0.0, 0.1) };
-            *state = state.compute_next(Load { missed_share, wait_share, utilization: utilization.min(1.0) });
+            *state = state.compute_next(create_load(missed_share, wait_share, utilization.min(1.0)));
             state.get_kept_share()
         };
         (0..1000).map(run_interval).collect()
@@ -269,11 +347,11 @@ mod tests {
 
     #[test]
     fn host_without_missed_frames_resumes_all_within_13_s_at_any_utilization() {
-        let collapse = Load { missed_share: 1.0, wait_share: 0.9, utilization: 1.0 };
+        let collapse = create_load(1.0, 0.9, 1.0);
         for utilization in [0.1, 0.75, 0.88, 0.96, 1.0] {
             let shedding = (0..10).fold(State::Normal, |state, _| state.compute_next(collapse));
             assert_eq!(shedding.get_kept_share(), 0.25);
-            let timely = Load { missed_share: 0.0, wait_share: 0.3, utilization };
+            let timely = create_load(0.0, 0.3, utilization);
             assert_eq!((0..26).fold(shedding, |state, _| state.compute_next(timely)), State::Normal, "{timely:?}");
         }
     }
@@ -281,18 +359,18 @@ mod tests {
     #[test]
     fn host_resumes_at_once_with_only_background_load_or_no_running_process() {
         let shedding = State::Shedding { kept_share: 0.25, probe_delay: MAX_PROBE_DELAY, timely_interval_count: 0 };
-        let load = Load { missed_share: 0.0, wait_share: 0.04, utilization: 1.0 };
+        let load = create_load(0.0, 0.04, 1.0);
         assert_eq!((0..8).fold(shedding, |state, _| state.compute_next(load)), State::Normal);
         assert_eq!((0..3).fold(shedding, |state, _| state.compute_next(NO_LOAD)), State::Normal);
     }
 
     #[test]
-    fn stall_and_dead_peers_suspend_nothing() {
-        let create_load = |missed_share, wait_share| Load { missed_share, wait_share, utilization: 1.0 };
-        let (stall, timely) = (create_load(1.0, 0.9), create_load(0.0, 0.9));
-        let dead_peers = create_load(1.0, 0.15);
+    fn stall_dead_peers_and_bursts_on_idle_cores_suspend_nothing() {
+        let (stall, timely) = (create_load(1.0, 0.9, 1.0), create_load(0.0, 0.9, 1.0));
+        let dead_peers = create_load(1.0, 0.15, 1.0);
+        let bursts = Load { mean_utilization: 0.6, ..stall };
         let mut state = State::Normal;
-        for load in [stall, timely, stall, dead_peers, dead_peers, dead_peers] {
+        for load in [stall, timely, stall, dead_peers, dead_peers, dead_peers, bursts, bursts, bursts] {
             state = state.compute_next(load);
             assert_eq!(state.get_kept_share(), 1.0, "{load:?}");
         }

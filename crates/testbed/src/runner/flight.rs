@@ -129,6 +129,7 @@ impl Flight<'_> {
             if let Some((id, status)) = supervisor.reap_exited().pop() {
                 bail!("{id} could not start ({status})");
             }
+            supervisor.shed_overload();
             let (now_ns, inactive) = (read_monotonic_ns(), supervisor.list_inactive_aircraft());
             let elapsed_ns = now_ns - self.launch_ns;
             start_up_ns = start_up_ns.or(inactive.is_empty().then_some(elapsed_ns));

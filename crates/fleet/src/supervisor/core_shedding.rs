@@ -1,0 +1,405 @@
+//! Keeps the real-time work of one core within its capacity, for a fleet on one host (journal/decisions/core-shedding.md).
+//!
+//! Frames outrank the gateway, the recorder and the kernel's workers, so on a saturated core no command completes. The
+//! core's [`super::promotion`] thread therefore *suspends* aircraft: it stops their sensors and lanes. Such an aircraft
+//! is in the safe state, and its computers still execute discrete commands.
+//!
+//! | Signal | Action |
+//! |---|---|
+//! | A thread below all real-time work has not run for several cycles. | A part of the aircraft is suspended at once. |
+//! | The measured CPU time of a frame | It gives the number of aircraft that fit, in both directions. |
+//!
+//! Both count only the fleet's own CPU time, so a stall, other programs, and a paused or dead process suspend nothing.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Sender;
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use gerrow_record::{FRAME_NS, ProcessSet};
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::process::{enter_frame_scheduling, read_cpu_time_ns};
+use rustix::process::Signal;
+
+use super::promotion::{ScheduledAircraft, SharedPid};
+
+/// A core with fewer aircraft is saturated only by a faulty process, which suspension does not stop.
+const MIN_AIRCRAFT_COUNT: usize = 4;
+/// One of three lanes can apply a first output that does not move the surface.
+const MIN_FLOWN_FRAME_COUNT: u64 = 5;
+const PROBE_PRIORITY: i32 = 1;
+/// The consecutive saturated cycles before each suspension. The first takes twice as many, since a backlog follows a stall.
+const SATURATED_CYCLE_COUNT: u32 = 4;
+/// If the aircraft use less of a saturated core, the cause is a stall, a service or another real-time program.
+const MIN_SATURATING_SHARE: f64 = 0.6;
+/// A saturated core suspends one in this many of its running aircraft.
+const SUSPENSION_DIVISOR: usize = 6;
+/// The cycles over which the CPU time is measured.
+const INTERVAL_CYCLE_COUNT: u32 = 25;
+/// The services count up to this share of each core, so that their clients' load can't suspend every aircraft.
+const MAX_SERVICE_SHARE: f64 = 0.2;
+/// The utilization up to which all aircraft resume.
+const FULL_UTILIZATION: f64 = 0.92;
+/// The utilization up to which some resume. A core that can't fly all keeps headroom for stalls and bursts of commands.
+const PARTIAL_UTILIZATION: f64 = 0.86;
+/// Aircraft are suspended once the utilization has exceeded its limit by this in two consecutive intervals.
+const UTILIZATION_MARGIN: f64 = 0.05;
+/// The longest delay of a resumption, in intervals. The delay doubles with each suspension that follows a resumption.
+const MAX_DELAY_INTERVAL_COUNT: u32 = 16;
+
+pub fn get_suspendable_processes() -> ProcessSet {
+    ProcessSet::SENSORS | ProcessSet::LANES
+}
+
+/// A decision for the supervisor's main thread, which records it and resumes the processes.
+pub enum Decision {
+    Suspended { aircraft: u32, time_ns: i64 },
+    Resume { aircraft: u32 },
+}
+
+/// What the shedders of all cores share.
+#[derive(Clone)]
+pub struct SheddingContext {
+    pub decisions: Sender<Decision>,
+    /// The processes that run on any core.
+    pub service_pids: Arc<[SharedPid]>,
+    /// The host's cores with aircraft, and those without.
+    pub aircraft_core_count: usize,
+    pub free_core_count: usize,
+}
+
+/// Shares of one core in one interval.
+#[derive(Clone, Copy, Debug, Default)]
+struct Costs {
+    /// Of the median aircraft that flew throughout.
+    flying_share: f64,
+    /// Of the median suspended aircraft.
+    suspended_share: f64,
+    service_share: f64,
+}
+
+/// Decides how many of a core's aircraft are suspended.
+#[derive(Debug, Default)]
+struct Policy {
+    suspended_count: usize,
+    was_overloaded: bool,
+    /// The intervals since the last suspension.
+    stable_interval_count: u32,
+    delay_interval_count: u32,
+    has_resumed: bool,
+}
+
+impl Policy {
+    fn suspend_aircraft(&mut self, suspended_count: usize) {
+        if self.stable_interval_count > 2 * MAX_DELAY_INTERVAL_COUNT {
+            self.delay_interval_count = 0;
+        } else if self.has_resumed {
+            self.delay_interval_count = (2 * self.delay_interval_count).clamp(1, MAX_DELAY_INTERVAL_COUNT);
+        }
+        *self = Self { suspended_count, delay_interval_count: self.delay_interval_count, ..Self::default() };
+    }
+
+    /// `aircraft_share` is the share of the saturated core that its aircraft have used.
+    fn handle_saturation(&mut self, aircraft_count: usize, aircraft_share: f64) {
+        let running_count = aircraft_count.saturating_sub(self.suspended_count);
+        if aircraft_share >= MIN_SATURATING_SHARE && running_count > 1 {
+            self.suspend_aircraft(self.suspended_count + running_count.div_ceil(SUSPENSION_DIVISOR));
+        }
+    }
+
+    fn handle_interval(&mut self, aircraft_count: usize, costs: Costs) {
+        let predict_utilization = |suspended_count: usize| {
+            aircraft_count.saturating_sub(suspended_count) as f64 * costs.flying_share
+                + suspended_count as f64 * costs.suspended_share
+                + costs.service_share.min(MAX_SERVICE_SHARE)
+        };
+        let get_limit = |suspended_count| if suspended_count == 0 { FULL_UTILIZATION } else { PARTIAL_UTILIZATION };
+        let max_count = aircraft_count.saturating_sub(1);
+        let needed_count =
+            (0..max_count).find(|&count| predict_utilization(count) <= get_limit(count)).unwrap_or(max_count);
+        let is_overloaded = needed_count > self.suspended_count
+            && predict_utilization(self.suspended_count) > get_limit(self.suspended_count) + UTILIZATION_MARGIN;
+        self.stable_interval_count = self.stable_interval_count.saturating_add(1);
+        if std::mem::replace(&mut self.was_overloaded, is_overloaded) && is_overloaded {
+            self.suspend_aircraft(needed_count);
+        } else if needed_count < self.suspended_count && self.stable_interval_count > self.delay_interval_count {
+            (self.suspended_count, self.has_resumed) = (needed_count, true);
+        }
+    }
+}
+
+/// Cumulative counters.
+#[derive(Default)]
+struct Sample {
+    time_ns: i64,
+    /// For each aircraft, its CPU time in ns and its applied frames.
+    aircraft: Vec<(u64, u64)>,
+    service_time_ns: u64,
+}
+
+impl Sample {
+    fn read_counters(aircraft: &[ScheduledAircraft], service_pids: &[SharedPid]) -> Self {
+        let read_time_ns = |pid: &SharedPid| pid.get_pid().and_then(read_cpu_time_ns).unwrap_or(0);
+        let read_aircraft = |aircraft: &ScheduledAircraft| {
+            let time_ns = aircraft.pids.iter().map(|(_, pid)| read_time_ns(pid)).sum();
+            (time_ns, aircraft.lane_ring.get_progress().applied_count)
+        };
+        Self {
+            time_ns: read_monotonic_ns(),
+            aircraft: aircraft.iter().map(read_aircraft).collect(),
+            service_time_ns: service_pids.iter().map(read_time_ns).sum(),
+        }
+    }
+
+    /// Returns the share of a core that `time_ns` exceeds `earlier_time_ns` by. A restart resets a process's time.
+    fn compute_share(&self, earlier: &Self, time_ns: u64, earlier_time_ns: u64) -> f64 {
+        time_ns.saturating_sub(earlier_time_ns) as f64 / (self.time_ns - earlier.time_ns) as f64
+    }
+
+    /// Yields each aircraft's share of the core since `earlier`, and the share of its frames that it has applied.
+    fn iter_shares(&self, earlier: &Self) -> impl Iterator<Item = (f64, f64)> {
+        self.aircraft.iter().zip(&earlier.aircraft).map(|(current, previous)| {
+            let applied_ns = |&(_, applied_count): &(u64, u64)| applied_count * FRAME_NS as u64;
+            (
+                self.compute_share(earlier, current.0, previous.0),
+                self.compute_share(earlier, applied_ns(current), applied_ns(previous)),
+            )
+        })
+    }
+}
+
+fn compute_median(mut values: Vec<f64>) -> f64 {
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+}
+
+/// Returns the indexes of a core's aircraft, with those to suspend first. The others' phases stay evenly spread, so that
+/// the services never wait long. An aircraft that has not flown yet is last, so that a start gets every one flying once.
+fn sort_for_suspension(aircraft_count: usize, has_flown: impl Fn(usize) -> bool) -> Vec<usize> {
+    let mut indexes = Vec::from_iter(0..aircraft_count);
+    indexes.sort_by_cached_key(|&index| std::cmp::Reverse((has_flown(index), index.reverse_bits())));
+    indexes
+}
+
+/// The supervisor's main thread can't do this, since it gets no CPU time on a saturated host.
+fn stop_processes(aircraft: &ScheduledAircraft) {
+    let suspendable = aircraft.pids.iter().filter(|(process, _)| get_suspendable_processes().has_any(*process));
+    suspendable.for_each(|(_, pid)| pid.send_signal(Signal::STOP));
+}
+
+/// A thread that runs only when its core has no other real-time work. It takes no lock, so its starvation blocks nobody.
+struct IdleProbe {
+    thread: Thread,
+    is_waiting: Arc<AtomicBool>,
+}
+
+impl IdleProbe {
+    fn start_thread(core: usize) -> io::Result<Self> {
+        let is_waiting = Arc::new(AtomicBool::new(false));
+        let weak_flag = Arc::downgrade(&is_waiting);
+        let handle = thread::Builder::new().name("idle-probe".into()).spawn(move || {
+            enter_frame_scheduling(Some(core), Some(PROBE_PRIORITY));
+            while weak_flag.upgrade().map(|is_waiting| is_waiting.store(false, Relaxed)).is_some() {
+                thread::park_timeout(Duration::from_secs(1));
+            }
+        })?;
+        Ok(Self { thread: handle.thread().clone(), is_waiting })
+    }
+
+    /// Wakes the thread, and returns whether it has not run since the previous call.
+    fn poll_saturation(&self) -> bool {
+        let is_saturated = self.is_waiting.swap(true, Relaxed);
+        self.thread.unpark();
+        is_saturated
+    }
+}
+
+pub struct CoreShedder {
+    context: SheddingContext,
+    probe: IdleProbe,
+    policy: Policy,
+    suspended: BTreeSet<u32>,
+    saturated_cycle_count: u32,
+    interval_cycle_count: u32,
+    /// From the start of the interval, and of the saturated cycles.
+    interval_start: Sample,
+    saturation_start: Sample,
+}
+
+impl CoreShedder {
+    pub fn start_probe(core: usize, context: SheddingContext) -> io::Result<Self> {
+        let probe = IdleProbe::start_thread(core)?;
+        let (policy, suspended, interval_start, saturation_start) = Default::default();
+        let (saturated_cycle_count, interval_cycle_count) = (0, 0);
+        Ok(Self {
+            context,
+            probe,
+            policy,
+            suspended,
+            saturated_cycle_count,
+            interval_cycle_count,
+            interval_start,
+            saturation_start,
+        })
+    }
+
+    pub fn is_suspended(&self, aircraft: u32) -> bool {
+        self.suspended.contains(&aircraft)
+    }
+
+    /// Follows a change of the core's aircraft or of their processes.
+    pub fn replace_aircraft(&mut self, aircraft: &[ScheduledAircraft], context: SheddingContext) {
+        let is_absent = |&number: &u32| aircraft.iter().all(|aircraft| aircraft.number != number);
+        for aircraft in self.suspended.extract_if(.., is_absent) {
+            let _ = context.decisions.send(Decision::Resume { aircraft });
+        }
+        (self.context, self.interval_start, self.saturation_start) = (context, Sample::default(), Sample::default());
+    }
+
+    /// Call it once in each cycle, on the core and above its frames.
+    pub fn observe_cycle(&mut self, aircraft: &[ScheduledAircraft]) {
+        if aircraft.len() < MIN_AIRCRAFT_COUNT && self.suspended.is_empty() {
+            return;
+        }
+        let is_saturated = self.probe.poll_saturation();
+        self.saturated_cycle_count = if is_saturated { self.saturated_cycle_count + 1 } else { 0 };
+        self.interval_cycle_count += 1;
+        if is_saturated && self.saturated_cycle_count.is_multiple_of(SATURATED_CYCLE_COUNT) {
+            let sample = Sample::read_counters(aircraft, &[]);
+            if self.saturated_cycle_count > SATURATED_CYCLE_COUNT {
+                let aircraft_share = sample.iter_shares(&self.saturation_start).map(|(share, _)| share).sum();
+                self.policy.handle_saturation(aircraft.len(), aircraft_share);
+                // Their processes may have started since the suspension.
+                aircraft.iter().filter(|aircraft| self.is_suspended(aircraft.number)).for_each(stop_processes);
+                // Late frames cost more, so the next interval begins after the saturation.
+                (self.interval_start, self.interval_cycle_count) = (Sample::default(), INTERVAL_CYCLE_COUNT);
+            }
+            self.saturation_start = sample;
+        } else if self.interval_cycle_count >= INTERVAL_CYCLE_COUNT && !is_saturated {
+            let sample = Sample::read_counters(aircraft, &self.context.service_pids);
+            if !self.interval_start.aircraft.is_empty() {
+                self.policy.handle_interval(aircraft.len(), self.measure_costs(aircraft, &sample));
+            }
+            (self.interval_start, self.interval_cycle_count) = (sample, 0);
+        }
+        if self.policy.suspended_count > 0 || !self.suspended.is_empty() {
+            self.apply_policy(aircraft);
+        }
+    }
+
+    fn measure_costs(&self, aircraft: &[ScheduledAircraft], sample: &Sample) -> Costs {
+        let start = &self.interval_start;
+        let (mut flying_shares, mut suspended_shares) = (Vec::new(), Vec::new());
+        for (aircraft, (share, applied_share)) in aircraft.iter().zip(sample.iter_shares(start)) {
+            if applied_share >= 0.8 {
+                flying_shares.push(share);
+            } else if self.is_suspended(aircraft.number) {
+                suspended_shares.push(share);
+            }
+        }
+        let service_share = sample.compute_share(start, sample.service_time_ns, start.service_time_ns);
+        let free_share = self.context.free_core_count as f64 * PARTIAL_UTILIZATION;
+        Costs {
+            flying_share: compute_median(flying_shares),
+            suspended_share: compute_median(suspended_shares),
+            service_share: (service_share - free_share).max(0.0) / self.context.aircraft_core_count.max(1) as f64,
+        }
+    }
+
+    fn apply_policy(&mut self, aircraft: &[ScheduledAircraft]) {
+        let has_flown = |index: usize| aircraft[index].lane_ring.get_progress().applied_count >= MIN_FLOWN_FRAME_COUNT;
+        let indexes = sort_for_suspension(aircraft.len(), has_flown);
+        let (suspended_indexes, running_indexes) = indexes.split_at(self.policy.suspended_count.min(indexes.len()));
+        for aircraft in suspended_indexes.iter().map(|&index| &aircraft[index]) {
+            if self.suspended.insert(aircraft.number) {
+                stop_processes(aircraft);
+                let decision = Decision::Suspended { aircraft: aircraft.number, time_ns: read_monotonic_ns() };
+                let _ = self.context.decisions.send(decision);
+            }
+        }
+        // A resumption takes the CPU time of several frames, so a cycle has at most one.
+        let mut numbers = running_indexes.iter().rev().map(|&index| aircraft[index].number);
+        if self.saturated_cycle_count == 0
+            && let Some(aircraft) = numbers.find(|number| self.suspended.remove(number))
+        {
+            let _ = self.context.decisions.send(Decision::Resume { aircraft });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AIRCRAFT_COUNT: usize = 50;
+
+    /// Returns the costs at which all aircraft together take `demand` cores.
+    fn create_costs(demand: f64) -> Costs {
+        let share = demand / AIRCRAFT_COUNT as f64;
+        Costs { flying_share: 0.88 * share, suspended_share: 0.06 * share, service_share: 0.12 * demand }
+    }
+
+    /// Returns the suspended count after each interval.
+    fn run_intervals(policy: &mut Policy, demands: &[f64]) -> Vec<usize> {
+        let run_interval = |&demand: &f64| {
+            policy.handle_interval(AIRCRAFT_COUNT, create_costs(demand));
+            policy.suspended_count
+        };
+        demands.iter().map(run_interval).collect()
+    }
+
+    #[test]
+    fn lasting_overload_suspends_a_stable_count_and_its_end_resumes_all() {
+        let mut policy = Policy::default();
+        assert_eq!(run_intervals(&mut policy, &[1.4, 1.4, 1.45, 1.45, 1.4]), [0, 24, 24, 24, 24]);
+        assert_eq!(run_intervals(&mut policy, &[0.9]), [0]);
+    }
+
+    #[test]
+    fn high_demand_and_single_slow_intervals_suspend_nothing() {
+        assert_eq!(run_intervals(&mut Policy::default(), &[0.95, 0.95, 3.0, 0.9, 3.0, 0.9]), [0; 6]);
+    }
+
+    #[test]
+    fn load_of_services_or_other_programs_suspends_nothing() {
+        let mut policy = Policy::default();
+        for _ in 0..10 {
+            policy.handle_saturation(AIRCRAFT_COUNT, 0.55);
+            policy.handle_interval(AIRCRAFT_COUNT, Costs { service_share: 1.0, ..create_costs(0.6) });
+            assert_eq!(policy.suspended_count, 0);
+        }
+    }
+
+    #[test]
+    fn saturation_keeps_one_aircraft_and_a_core_without_a_flying_aircraft_resumes() {
+        let mut policy = Policy::default();
+        policy.handle_saturation(AIRCRAFT_COUNT, 0.9);
+        assert_eq!(policy.suspended_count, 9);
+        (0..100).for_each(|_| policy.handle_saturation(AIRCRAFT_COUNT, 0.9));
+        assert_eq!(policy.suspended_count, AIRCRAFT_COUNT - 1);
+        policy.handle_interval(AIRCRAFT_COUNT, Costs::default());
+        assert_eq!(policy.suspended_count, 0);
+    }
+
+    #[test]
+    fn each_failed_resumption_doubles_the_delay_until_the_core_is_stable() {
+        let mut policy = Policy::default();
+        let count_delay_intervals = |policy: &mut Policy| {
+            policy.handle_saturation(AIRCRAFT_COUNT, 0.9);
+            (0..).take_while(|_| run_intervals(policy, &[0.9]) != [0]).count()
+        };
+        assert_eq!([(); 7].map(|()| count_delay_intervals(&mut policy)), [0, 1, 2, 4, 8, 16, 16]);
+        run_intervals(&mut policy, &[0.9; 32]);
+        assert_eq!(count_delay_intervals(&mut policy), 0);
+    }
+
+    #[test]
+    fn running_phases_stay_spread_and_an_aircraft_that_has_not_flown_is_last() {
+        assert_eq!(sort_for_suspension(8, |_| true), [7, 3, 5, 1, 6, 2, 4, 0]);
+        assert_eq!(sort_for_suspension(4, |index| index != 3), [1, 2, 0, 3]);
+    }
+}
