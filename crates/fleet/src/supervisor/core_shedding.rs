@@ -23,13 +23,14 @@ use std::time::Duration;
 use gerrow_record::{FRAME_NS, ProcessSet};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{enter_frame_scheduling, read_cpu_time_ns};
+use gerrow_runtime::recorder::Ring;
 use rustix::process::Signal;
 
 use super::promotion::{ScheduledAircraft, SharedPid};
 
 /// A core with fewer aircraft is saturated only by a faulty process, which suspension does not stop.
 const MIN_AIRCRAFT_COUNT: usize = 4;
-/// One of three lanes can apply a first output that does not move the surface.
+/// A lane's first outputs may come too late to move the surface.
 const MIN_FLOWN_FRAME_COUNT: u64 = 5;
 const PROBE_PRIORITY: i32 = 1;
 /// The consecutive saturated cycles before each suspension. The first takes twice as many, since a backlog follows a stall.
@@ -53,6 +54,12 @@ const MAX_DELAY_INTERVAL_COUNT: u32 = 16;
 
 pub fn get_suspendable_processes() -> ProcessSet {
     ProcessSet::SENSORS | ProcessSet::LANES
+}
+
+/// `lane_rings` are those of the aircraft's lanes on this host.
+pub fn has_aircraft_flown(lane_rings: &[Ring]) -> bool {
+    let flown = lane_rings.iter().filter(|ring| ring.get_progress().applied_count >= MIN_FLOWN_FRAME_COUNT);
+    flown.count() > lane_rings.len() / 2
 }
 
 /// A decision for the supervisor's main thread, which records it and resumes the processes.
@@ -146,7 +153,7 @@ impl Sample {
         let read_time_ns = |pid: &SharedPid| pid.get_pid().and_then(read_cpu_time_ns).unwrap_or(0);
         let read_aircraft = |aircraft: &ScheduledAircraft| {
             let time_ns = aircraft.pids.iter().map(|(_, pid)| read_time_ns(pid)).sum();
-            (time_ns, aircraft.lane_ring.get_progress().applied_count)
+            (time_ns, aircraft.lane_rings[0].get_progress().applied_count)
         };
         Self {
             time_ns: read_monotonic_ns(),
@@ -311,7 +318,7 @@ impl CoreShedder {
     }
 
     fn apply_policy(&mut self, aircraft: &[ScheduledAircraft]) {
-        let has_flown = |index: usize| aircraft[index].lane_ring.get_progress().applied_count >= MIN_FLOWN_FRAME_COUNT;
+        let has_flown = |index: usize| has_aircraft_flown(&aircraft[index].lane_rings);
         let indexes = sort_for_suspension(aircraft.len(), has_flown);
         let (suspended_indexes, running_indexes) = indexes.split_at(self.policy.suspended_count.min(indexes.len()));
         for aircraft in suspended_indexes.iter().map(|&index| &aircraft[index]) {

@@ -51,7 +51,7 @@ use anyhow::Context;
 use gerrow_record::{Manifest, Process, RecordWriter};
 use gerrow_runtime::Mailbox;
 use gerrow_runtime::process::Executable;
-use gerrow_runtime::recorder::Progress;
+use gerrow_runtime::recorder::{Progress, Ring};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use signal_hook::consts::SIGCHLD;
@@ -211,11 +211,17 @@ impl Supervisor {
                 number: aircraft,
                 assignment,
                 phase_offset_ns: self.plan.guess_clock_offset_ns(aircraft),
-                lane_ring: get_child(Process::SURFACES)?.ring.clone(),
+                lane_rings: get_child(Process::SURFACES).map(|_| self.list_lane_rings(aircraft))?,
                 pids: processes.filter_map(|process| Some((process, get_child(process)?.pid.clone()))).collect(),
             })
         });
+        let aircraft = Vec::from_iter(aircraft);
         self.promoter.update_threads(aircraft, shedding)
+    }
+
+    fn list_lane_rings(&self, aircraft: u32) -> Vec<Ring> {
+        let ids = self.get_fleet().topology.get_lanes().iter().map(|&process| ProcessId { aircraft, process });
+        ids.filter_map(|id| Some(self.children.get(&id)?.ring.clone())).collect()
     }
 
     /// Returns the fleet with the configurations that this host has installed.
@@ -285,10 +291,7 @@ impl Supervisor {
     /// are suspended.
     pub fn list_inactive_aircraft(&self) -> Vec<u32> {
         let lanes = self.children.iter().filter(|(id, _)| id.process.get_lane().is_some());
-        let has_flown = |id: ProcessId| {
-            let first_lane = self.get_progress(ProcessId { process: Process::SURFACES, ..id });
-            first_lane.or(self.get_progress(id)).is_some_and(|progress| progress.applied_count > 0)
-        };
+        let has_flown = |id: ProcessId| core_shedding::has_aircraft_flown(&self.list_lane_rings(id.aircraft));
         let inactive = lanes.filter(|(_, child)| !child.ring.get_progress().is_flying).map(|(&id, _)| id);
         let inactive =
             inactive.filter(|&id| !(self.shedder.suspended.contains(&id) && has_flown(id))).map(|id| id.aircraft);

@@ -56,7 +56,8 @@ pub struct ScheduledAircraft {
     pub assignment: Assignment,
     /// Frame time minus host time, at the phase for which the priority was assigned.
     pub phase_offset_ns: i64,
-    pub lane_ring: Ring,
+    /// Not empty.
+    pub lane_rings: Vec<Ring>,
     pub pids: Vec<(Process, SharedPid)>,
 }
 
@@ -64,7 +65,7 @@ impl ScheduledAircraft {
     /// Returns the host time until which the aircraft is to be promoted, if it is at `now_ns`.
     fn find_promotion_end_ns(&self, cycle: Frame, now_ns: i64, limit_ns: i64) -> Option<i64> {
         let end_ns = limit_ns.min(cycle.get_start_ns() - self.phase_offset_ns - WAKEUP_LATENCY_NS);
-        let progress = (now_ns < end_ns).then(|| self.lane_ring.get_progress())?;
+        let progress = (now_ns < end_ns).then(|| self.lane_rings[0].get_progress())?;
         let frame = Frame::from_time_ns(now_ns.saturating_add(progress.clock_offset_ns?));
         (progress.last_recorded_frame? < frame).then_some(end_ns)
     }
@@ -93,11 +94,13 @@ impl Promoter {
     /// `shedding`, the threads suspend nothing.
     pub fn update_threads(
         &mut self,
-        aircraft: impl Iterator<Item = ScheduledAircraft>,
+        aircraft: Vec<ScheduledAircraft>,
         shedding: Option<SheddingContext>,
     ) -> io::Result<()> {
         let mut aircraft_by_core = BTreeMap::from_iter(self.updates.keys().map(|&core| (core, Vec::new())));
-        aircraft.for_each(|aircraft| aircraft_by_core.entry(aircraft.assignment.core).or_default().push(aircraft));
+        for aircraft in aircraft {
+            aircraft_by_core.entry(aircraft.assignment.core).or_default().push(aircraft);
+        }
         for (core, aircraft) in aircraft_by_core {
             if let Some(sender) = self.updates.get(&core) {
                 let _ = sender.send((aircraft, shedding.clone()));
@@ -175,8 +178,13 @@ mod tests {
         let lane_ring = Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1)).unwrap());
         let mut recorder = Recorder::new(lane_ring.clone(), Process::SURFACES);
         let (assignment, phase_ns) = (Assignment { core: 0, priority: 11, promoted_priority: 13 }, FRAME_NS * 3 / 4);
-        let aircraft =
-            ScheduledAircraft { number: 0, assignment, phase_offset_ns: -phase_ns, lane_ring, pids: Vec::new() };
+        let aircraft = ScheduledAircraft {
+            number: 0,
+            assignment,
+            phase_offset_ns: -phase_ns,
+            lane_rings: vec![lane_ring],
+            pids: Vec::new(),
+        };
         let (cycle, now_ns) = (Frame(10), Frame(10).get_start_ns() + PROMOTION_DELAY_NS);
         let end_ns = cycle.get_start_ns() + phase_ns - WAKEUP_LATENCY_NS;
         assert_eq!(aircraft.find_promotion_end_ns(cycle, now_ns, i64::MAX), None);
