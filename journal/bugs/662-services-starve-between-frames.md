@@ -24,6 +24,6 @@ An independent test saw a lower rate of commands on a dense core than before the
 
 **Cost.** The services take time that the kernel's own threads would have had. The runs above show no clear change in missed frames.
 
-**Left (1010).** Where the frames alone saturate every core, a thread below them gets nothing, and a start accepts that many aircraft. That needs a capacity that follows the frame's measured cost, or shedding on one host.
+**Left (1010).** Where the frames alone saturate every core, a thread below them gets nothing, and a start accepts that many aircraft. [Its fix](1010-saturated-cores-stop-commands.md) is shedding on one host.
 
-**Tests.** `system-tests/flight/test_dense_host.py` checks the priorities, and has 1010's expected failure. No test flies this size.
+**Tests.** `system-tests/flight/test_dense_host.py` checks the priorities. No test flies this size.

@@ -63,3 +63,10 @@ So a lasting overload now costs the aircraft that run a failed probe every minut
 The promise check then found a host that stayed suspended for ever. The balancer had moved away the only aircraft that it had kept, so it had no process to measure, and skipped each decision. Such an interval now counts as idle.
 
 The runs on 32 quiet cores were not repeated with these rules. One run of 32 aircraft on a loaded machine, confined to two cores and then to one, missed 31% and 70% of the frames, and no aircraft stayed under 1%.
+
+## Shedding on cores that are not full
+
+With 384 aircraft on 24 four-core machines, 22 hosts suspended aircraft while their cores were 40% idle. Their processes waited because of bursts and stolen time, and the limit was the thread that carries a machine's packets.
+The fleet missed 100,351 and 263,500 frames per million, against 95,802 and 57,191 without shedding. So an overload now also needs the processes' cores to be 90% busy on average.
+
+A fleet on one host sheds by other rules: [core-shedding.md](core-shedding.md).

@@ -1,0 +1,41 @@
+# Shedding on one host, core by core
+
+## Problem
+
+On one host, frames run at real-time priority. Where they fill a core, a command waits in three queues: the gateway's threads, the kernel's block worker, and its own aircraft's priority.
+The start accepted 40 aircraft for each core whatever they cost, and [shedding](shedding.md) never applied to one host.
+
+**Roofline.** The *capacity* is the number of aircraft whose CPU time, with that of all services, equals the cores. Services take 12 to 20% of that, and do so for suspended aircraft too.
+With a suspended aircraft at 6% of a flying one, full cores could fly 65% of the aircraft at a demand of 1.4, and cores that are 86% busy 52%. So the target of half leaves no room for a machine whose speed varies.
+
+## Design
+
+The [promoter](deadline-order.md) already runs on each core above its frames, so it decides and sends SIGSTOP. The supervisor's main thread can't run on a saturated host; it records and resumes.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is stopped? | Sensors and lanes. A discrete command needs neither, so a fuel cut executes, and the checker still demands that. | The whole frame path: no fuel cut. Swapping a commanded aircraft in: each command would put another one in the safe state. `SCHED_IDLE`: the record can't say when it ran. |
+| What shows saturation? | A thread at priority 1 has not run for 8 cycles, and the aircraft's own CPU time is over 60%. | Idle time includes other programs, and missed frames include dead peers. |
+| How many fit? | The median CPU time of the aircraft that flew, of the suspended ones, and the services' share. | The sum: one spinning or starting process would count. |
+| Which ones? | A fixed order that keeps the others' phases evenly spread. | The last ones: all cores would be busy for the same 14 ms, in which no service runs. This was not measured. |
+
+One core's 24 aircraft, in µs for an aircraft-frame without the services, in a dev build:
+
+| Stopped | Channels | Lane | All onboard |
+|---|---|---|---|
+| nothing | 133 | 34 | 309 |
+| sensors | 60 | 129, for its repairs | 208 |
+| sensors and lanes | 59 | 0 | 74 |
+| the same, and channels without samples wake in every 16th frame | | 0 | 20 to 30, at 49 aircraft a core |
+
+The price of stopping the lane is that a setpoint can't be invalidated, so it is `unknown` until the aircraft resumes, and the aircraft shows as unreachable.
+
+## What failed
+
+- **The first build hung two cores for 18 minutes.** The supervisor published its children's pids only after the last had started, and the first aircraft saturated the cores before that. Each pid is now published at its start.
+- **An aircraft that had never flown** was suspended, since one lane of three had applied outputs alone. A majority of the lanes now counts.
+- **The device process spun** on a channel ([bug 1400](../bugs/1400-device-process-spins-on-a-channel.md)). The probe therefore uses no channel.
+- **Headroom in gaps is not enough for a large gateway.** On 32 cores, with 1,681 aircraft and 350 commands a second, the cores were 83% busy, and yet commands took 2.3 s in the median, a third did not execute, and 376 had no outcome (P2).
+  The physical host withheld 250 core-seconds from that run. On 8 cores the median was 94 ms and the p99 323 ms, without a violation. A thread of normal priority gets only one core's gaps, so a dense host now leaves one core in eight without aircraft.
+
+RESULTS
