@@ -16,7 +16,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{self, Sender};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -208,12 +208,16 @@ impl IdleProbe {
     fn start_thread(core: usize) -> io::Result<Self> {
         let is_waiting = Arc::new(AtomicBool::new(false));
         let weak_flag = Arc::downgrade(&is_waiting);
+        let (start_sender, start) = mpsc::channel::<()>();
         let handle = thread::Builder::new().name("idle-probe".into()).spawn(move || {
             enter_frame_scheduling(Some(core), Some(PROBE_PRIORITY));
+            drop(start_sender);
             while weak_flag.upgrade().map(|is_waiting| is_waiting.store(false, Relaxed)).is_some() {
                 thread::park_timeout(Duration::from_secs(1));
             }
         })?;
+        // At normal priority it would take other programs' load for saturation.
+        let _ = start.recv();
         Ok(Self { thread: handle.thread().clone(), is_waiting })
     }
 
