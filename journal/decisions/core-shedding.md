@@ -34,7 +34,8 @@ The price of stopping the lane is that a setpoint can't be invalidated, so it is
 
 - **The first build hung two cores for 18 minutes.** The supervisor published its children's pids only after the last had started, and the first aircraft saturated the cores before that. Each pid is now published at its start.
 - **An aircraft that had never flown** was suspended, since one lane of three had applied outputs alone. A majority of the lanes now counts.
-- **A start of eight aircraft suspended two,** in one of five runs on a loaded machine. The likely cause is that the probe had not yet taken its priority, so the start now waits for that.
+- **A start of eight aircraft suspended two,** in two of ten runs on a loaded machine. Either the probe had not yet taken its priority, or the cold start did saturate the core.
+  The start now waits for the probe, and a core whose frames are not known to be costly waits 0.8 s.
 - **The device process spun** on a channel ([bug 1400](../bugs/1400-device-process-spins-on-a-channel.md)). The probe therefore uses no channel.
 - **Headroom in gaps is not enough for a large gateway.** On 32 cores, with 1,681 aircraft and 350 commands a second, the cores were 83% busy, and yet commands took 2.3 s in the median, a third did not execute, and 376 had no outcome (P2).
   The physical host withheld 250 core-seconds from that run. On 8 cores the median was 94 ms and the p99 323 ms, without a violation. A thread of normal priority gets only one core's gaps, so a dense host now leaves one core in eight without aircraft.

@@ -33,30 +33,17 @@ def test_services_of_a_dense_host_rank_just_below_the_frames(
     fleet.wait_until_healthy()
     [machine] = fleet.machines
     supervisor = Process(machine.supervisor.pid)
-    [drain_id] = [
-        int(stat.split()[0])
-        for stat in supervisor.read_thread_files("stat")
-        if " (drain) " in stat
-    ]
-    thread_ids = [
-        drain_id,
-        *(machine.get_process(name).pid for name in ("relay:0", "relay:1", "gateway")),
-    ]
-    assert [
-        os.sched_getparam(thread_id).sched_priority for thread_id in thread_ids
-    ] == [expected_priority] * 4
+    [drain_id] = [int(stat.split()[0]) for stat in supervisor.read_thread_files("stat") if " (drain) " in stat]
+    thread_ids = [drain_id, *(machine.get_process(name).pid for name in ("relay:0", "relay:1", "gateway"))]
+    assert [os.sched_getparam(thread_id).sched_priority for thread_id in thread_ids] == [expected_priority] * 4
 
 
-def cut_all_fuel(
-    fleet: Fleet, aircraft_count: int, interval_s: float
-) -> list[str | None]:
+def cut_all_fuel(fleet: Fleet, aircraft_count: int, interval_s: float) -> list[str | None]:
     """Returns each command's state 1.5 s after its submission."""
 
     def cut_fuel(aircraft: int) -> str | None:
         time.sleep(interval_s * aircraft)
-        reply = fleet.api.post_command(
-            f"cut-{aircraft}", "cut-fuel-valve", aircraft=aircraft, wait_ms=1500
-        )
+        reply = fleet.api.post_command(f"cut-{aircraft}", "cut-fuel-valve", aircraft=aircraft, wait_ms=1500)
         return reply.body.get("state")
 
     with ThreadPoolExecutor(aircraft_count) as executor:
@@ -71,14 +58,10 @@ def read_counters(fleet: Fleet) -> dict[str, int]:
     """Stops the fleet, and checks its record."""
     result = fleet.check_records()
     assert result.returncode == 0, result.stdout + result.stderr
-    return json.loads(
-        (fleet.root / fleet.topology.addresses[0] / "report.json").read_text()
-    )["counters"]
+    return json.loads((fleet.root / fleet.topology.addresses[0] / "report.json").read_text())["counters"]
 
 
-def test_fuel_cuts_execute_with_36_aircraft_of_three_lanes_on_a_core(
-    create_fleet: CreateFleet,
-) -> None:
+def test_fuel_cuts_execute_with_36_aircraft_of_three_lanes_on_a_core(create_fleet: CreateFleet) -> None:
     fleet = start_on_one_core(create_fleet, Topology(aircraft_count=36, lane_count=3))
     # A fleet with suspended aircraft never becomes healthy.
     with contextlib.suppress(TimeoutError):
@@ -86,25 +69,12 @@ def test_fuel_cuts_execute_with_36_aircraft_of_three_lanes_on_a_core(
     assert cut_all_fuel(fleet, 36, 0.25) == ["executed"] * 36
 
 
-def test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute(
-    create_fleet: CreateFleet,
-) -> None:
+def test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute(create_fleet: CreateFleet) -> None:
     fleet = start_on_one_core(create_fleet, Topology(aircraft_count=90, lane_count=3))
+    wait_until(lambda: "aircraft flying after" in fleet.machines[0].read_log(), "each aircraft has flown", 90)
+    wait_until(lambda: list_suspended_aircraft(fleet), "the gateway lists suspended aircraft", 30)
     wait_until(
-        lambda: "aircraft flying after" in fleet.machines[0].read_log(),
-        "each aircraft has flown",
-        90,
-    )
-    wait_until(
-        lambda: list_suspended_aircraft(fleet),
-        "the gateway lists suspended aircraft",
-        30,
-    )
-    wait_until(
-        lambda: all(
-            status["accepts_commands"]
-            for status in fleet.api.get_json("/v1/aircraft")["aircraft"]
-        ),
+        lambda: all(status["accepts_commands"] for status in fleet.api.get_json("/v1/aircraft")["aircraft"]),
         "the gateway accepts commands",
         30,
     )
@@ -113,34 +83,15 @@ def test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute(
     assert read_counters(fleet)["suspended_processes"] > 0
 
 
-def test_stalls_other_programs_and_stopped_processes_suspend_nothing(
-    create_fleet: CreateFleet,
-) -> None:
+def test_stalls_other_programs_and_stopped_processes_suspend_nothing(create_fleet: CreateFleet) -> None:
     fleet = start_on_one_core(create_fleet, Topology(aircraft_count=8))
     fleet.wait_until_healthy()
     pinning = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
     spin = "import sys, time\nend_s = time.monotonic() + float(sys.argv[1])\nwhile time.monotonic() < end_s: pass"
     # Above the fleet it is a stall, and at priority 5 it leaves the core no idle time.
-    for policy, priority, duration_s in [
-        *[("--fifo", 60, 0.1)] * 5,
-        ("--fifo", 5, 0.6),
-        ("--other", 0, 2),
-    ]:
-        run_program(
-            *pinning,
-            "chrt",
-            policy,
-            str(priority),
-            sys.executable,
-            "-S",
-            "-c",
-            spin,
-            str(duration_s),
-        )
-    with (
-        fleet.get_process("channel:0", 1).pause(),
-        fleet.get_process("channel:1", 1).pause(),
-    ):
+    for policy, priority, duration_s in [*[("--fifo", 60, 0.1)] * 5, ("--fifo", 5, 0.6), ("--other", 0, 2)]:
+        run_program(*pinning, "chrt", policy, str(priority), sys.executable, "-S", "-c", spin, str(duration_s))
+    with fleet.get_process("channel:0", 1).pause(), fleet.get_process("channel:1", 1).pause():
         fleet.get_process("sensor:0", 2).kill()
         time.sleep(2)
     fleet.wait_until_healthy()

@@ -35,6 +35,8 @@ const MIN_FLOWN_FRAME_COUNT: u64 = 5;
 const PROBE_PRIORITY: i32 = 1;
 /// The consecutive saturated cycles before each suspension. The first takes twice as many, since a backlog follows a stall.
 const SATURATED_CYCLE_COUNT: u32 = 4;
+/// Those before the first suspension on a core whose frames are not known to be costly. A cold start can saturate it too.
+const UNEXPECTED_SATURATION_CYCLE_COUNT: u32 = 40;
 /// If the aircraft use less of a saturated core, the cause is a stall, a service or another real-time program.
 const MIN_SATURATING_SHARE: f64 = 0.6;
 /// A saturated core suspends one in this many of its running aircraft.
@@ -93,6 +95,8 @@ struct Costs {
 #[derive(Debug, Default)]
 struct Policy {
     suspended_count: usize,
+    /// Of all aircraft, as last predicted.
+    demand: f64,
     was_overloaded: bool,
     /// The intervals since the last suspension.
     stable_interval_count: u32,
@@ -107,11 +111,20 @@ impl Policy {
         } else if self.has_resumed {
             self.delay_interval_count = (2 * self.delay_interval_count).clamp(1, MAX_DELAY_INTERVAL_COUNT);
         }
-        *self = Self { suspended_count, delay_interval_count: self.delay_interval_count, ..Self::default() };
+        *self = Self {
+            suspended_count,
+            demand: self.demand,
+            delay_interval_count: self.delay_interval_count,
+            ..Self::default()
+        };
     }
 
-    /// `aircraft_share` is the share of the saturated core that its aircraft have used.
-    fn handle_saturation(&mut self, aircraft_count: usize, aircraft_share: f64) {
+    /// The core has been saturated for `cycle_count` cycles, and its aircraft have used `aircraft_share` of the last ones.
+    fn handle_saturation(&mut self, aircraft_count: usize, aircraft_share: f64, cycle_count: u32) {
+        let is_expected = self.suspended_count > 0 || self.demand >= MIN_SATURATING_SHARE;
+        if !is_expected && cycle_count < UNEXPECTED_SATURATION_CYCLE_COUNT {
+            return;
+        }
         let running_count = aircraft_count.saturating_sub(self.suspended_count);
         if aircraft_share >= MIN_SATURATING_SHARE && running_count > 1 {
             self.suspend_aircraft(self.suspended_count + running_count.div_ceil(SUSPENSION_DIVISOR));
@@ -130,6 +143,7 @@ impl Policy {
             (0..max_count).find(|&count| predict_utilization(count) <= get_limit(count)).unwrap_or(max_count);
         let is_overloaded = needed_count > self.suspended_count
             && predict_utilization(self.suspended_count) > get_limit(self.suspended_count) + UTILIZATION_MARGIN;
+        self.demand = predict_utilization(0);
         self.stable_interval_count = self.stable_interval_count.saturating_add(1);
         if std::mem::replace(&mut self.was_overloaded, is_overloaded) && is_overloaded {
             self.suspend_aircraft(needed_count);
@@ -283,7 +297,7 @@ impl CoreShedder {
             let sample = Sample::read_counters(aircraft, &[]);
             if self.saturated_cycle_count > SATURATED_CYCLE_COUNT {
                 let aircraft_share = sample.iter_shares(&self.saturation_start).map(|(share, _)| share).sum();
-                self.policy.handle_saturation(aircraft.len(), aircraft_share);
+                self.policy.handle_saturation(aircraft.len(), aircraft_share, self.saturated_cycle_count);
                 // Their processes may have started since the suspension.
                 aircraft.iter().filter(|aircraft| self.is_suspended(aircraft.number)).for_each(stop_processes);
                 // Late frames cost more, so the next interval begins after the saturation.
@@ -379,18 +393,28 @@ mod tests {
     fn load_of_services_or_other_programs_suspends_nothing() {
         let mut policy = Policy::default();
         for _ in 0..10 {
-            policy.handle_saturation(AIRCRAFT_COUNT, 0.55);
+            policy.handle_saturation(AIRCRAFT_COUNT, 0.55, 40);
             policy.handle_interval(AIRCRAFT_COUNT, Costs { service_share: 1.0, ..create_costs(0.6) });
             assert_eq!(policy.suspended_count, 0);
         }
     }
 
     #[test]
+    fn short_saturation_suspends_only_on_a_core_with_costly_frames() {
+        for (demands, expected_count) in [(&[][..], 0), (&[0.3], 0), (&[0.8], 9)] {
+            let mut policy = Policy::default();
+            run_intervals(&mut policy, demands);
+            policy.handle_saturation(AIRCRAFT_COUNT, 0.9, 8);
+            assert_eq!(policy.suspended_count, expected_count);
+        }
+    }
+
+    #[test]
     fn saturation_keeps_one_aircraft_and_a_core_without_a_flying_aircraft_resumes() {
         let mut policy = Policy::default();
-        policy.handle_saturation(AIRCRAFT_COUNT, 0.9);
+        policy.handle_saturation(AIRCRAFT_COUNT, 0.9, 40);
         assert_eq!(policy.suspended_count, 9);
-        (0..100).for_each(|_| policy.handle_saturation(AIRCRAFT_COUNT, 0.9));
+        (0..100).for_each(|_| policy.handle_saturation(AIRCRAFT_COUNT, 0.9, 40));
         assert_eq!(policy.suspended_count, AIRCRAFT_COUNT - 1);
         policy.handle_interval(AIRCRAFT_COUNT, Costs::default());
         assert_eq!(policy.suspended_count, 0);
@@ -400,7 +424,7 @@ mod tests {
     fn each_failed_resumption_doubles_the_delay_until_the_core_is_stable() {
         let mut policy = Policy::default();
         let count_delay_intervals = |policy: &mut Policy| {
-            policy.handle_saturation(AIRCRAFT_COUNT, 0.9);
+            policy.handle_saturation(AIRCRAFT_COUNT, 0.9, 40);
             (0..).take_while(|_| run_intervals(policy, &[0.9]) != [0]).count()
         };
         assert_eq!([(); 7].map(|()| count_delay_intervals(&mut policy)), [0, 1, 2, 4, 8, 16, 16]);
