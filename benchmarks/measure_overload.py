@@ -182,7 +182,13 @@ def run_scenario(arguments: argparse.Namespace, directory: Path, aircraft_count:
     per_hour = max(30_000, 25 * 3600 * 400 // aircraft_count)
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario_file:
         print(scenario.replace("per_hour = 30000", f"per_hour = {per_hour}"), file=scenario_file, flush=True)
-        command = [arguments.binary, "run", scenario_file.name, f"--aircraft={aircraft_count}", "--scale-rates"]
+        command = [
+            arguments.binary.resolve(),
+            "run",
+            scenario_file.name,
+            f"--aircraft={aircraft_count}",
+            "--scale-rates",
+        ]
         command += [f"--duration-s={duration_s}", f"--seed={arguments.seed}", "--set=uplinks.zipf=0.5"]
         # Each aircraft takes 24 ports.
         command += [f"--output-directory={directory}", "--base-port=2000", *arguments.option]
@@ -244,7 +250,7 @@ def measure_one_host(arguments: argparse.Namespace) -> None:
         for demand in arguments.demands:
             aircraft_count = round(demand * capacity)
             report = run_scenario(arguments, directory, aircraft_count, is_calibration=False)
-            read_result = functools.partial(read_aircraft_result, arguments.binary, directory)
+            read_result = functools.partial(read_aircraft_result, arguments.binary.resolve(), directory)
             results = list(executor.map(read_result, range(aircraft_count)))
             utilization = report["cpu_us_per_aircraft_frame"]["total"] * aircraft_count / core_us_per_frame
             violation_counts = collections.Counter(violation["promise"] for violation in report["violations"])

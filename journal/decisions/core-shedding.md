@@ -40,4 +40,25 @@ The price of stopping the lane is that a setpoint can't be invalidated, so it is
 - **Headroom in gaps is not enough for a large gateway.** On 32 cores, with 1,681 aircraft and 350 commands a second, the cores were 83% busy, and yet commands took 2.3 s in the median, a third did not execute, and 376 had no outcome (P2).
   The physical host withheld 250 core-seconds from that run. On 8 cores the median was 94 ms and the p99 323 ms, without a violation. A thread of normal priority gets only one core's gaps, so a dense host now leaves one core in eight without aircraft.
 
-RESULTS
+## Results
+
+`benchmarks/measure_overload.py one-host BINARY --duration-s 10` in a dev build, on two cores of a machine with a load average of 160 to 300, with the data in memory. There a frame's cost varied by 30% within seconds.
+The capacity comes from a flight at 24 aircraft a core, where a frame costs more, so the real demand is lower: see the busy share. The rows marked * have the channels' longer timer, and earlier thresholds.
+
+| Demand | Aircraft | Busy | Missed | Aircraft under 1% | Commands to aircraft that were never suspended | Their p99, ms |
+|---|---|---|---|---|---|---|
+| 0.9 | 79; 81 | 77; 75% | 1.9; 0.36% | 82; 90% | all 221; all 210 | 47; 90 |
+| 1.4 | 123; 126 | 91; 91% | 51; 39% | 42; 55% | all 132; all 130 | 333; 329 |
+| 0.9*, with a fuel cut for all | 77 | 75% | 1.5% | 82% | all 208 | 124 |
+| 1.4*, with a fuel cut for all | 120 | 90% | 36% | 30% | all 89 | 1,903 |
+| 0.9* of a given capacity, with ten times the scenario's commands | 90 | 90% | 18% | 49% | all 101 | 221 |
+
+No run had a violation, and every discrete command to a suspended aircraft that no setpoint held up executed. The fuel cuts for all took 0.57 s at 0.9, and 1.9 s at 1.4.
+The earlier code was not run beside these: it refuses over 43 aircraft a core, and stalls the whole machine below that. Its figures are in [the bug's entry](../bugs/1010-saturated-cores-stop-commands.md). The gain of the cores without aircraft has not been measured by itself.
+
+## What stands in the way
+
+- **Full cores and varying speed.** At a real demand of 0.9, a slowdown of 8% for a second is an overload. The core then keeps only what fits in 86%, so 18% of the frames were lost in the last row.
+- **The p99 at 1.4.** The journal's and the API's threads have normal priority, and share a tenth of a core with the recorder and with other programs. They can't get the driver's priority while they use channels on which a receiver spins.
+- **A command for every aircraft** takes about 3 ms of CPU time each, from 25% of headroom. It saturates the cores, which suspend more aircraft for about a second.
+- **Bugs 664 and 1008** are unchanged: this is shedding, and a suspension does not end a hung law.
