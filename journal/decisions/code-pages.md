@@ -52,6 +52,12 @@ The fixed address also halves a process's memory (PSS 440 → 230 KiB), since no
 Rust, and passes text to SQLite only as bound parameters. Host names resolve through `/etc/hosts` and DNS, which are built
 into the C library. A fix in the C library now needs a rebuild. `perf` needs `--symfs` to find the symbols.
 
+## The last small pages
+
+The kernel maps a huge page only if the segment covers all of it. So the last part of the code, with the C library, was in small pages, and so were the offset table and the vtables.
+A linker script now pads the code to a multiple of 2 MiB, and gives those tables a huge page of their own. That saves 2.4% without LTO, where calls between crates pass through the offset table, and nothing with it
+([working-set.md](working-set.md)). Cargo's default for a user's own law is no LTO. The executable grows by up to 4 MiB of zeros. The script is for LLD, so the build script first tries it on an empty program, and otherwise leaves it out.
+
 ## Page faults on the shared copy
 
 **Problem.** In a 3 s run, a controller stopped for 99 ms between recording a command and sending it, while its core ran everything else.
