@@ -51,7 +51,9 @@ def cut_all_fuel(fleet: Fleet, aircraft_count: int, interval_s: float) -> list[s
 
 
 def list_suspended_aircraft(fleet: Fleet) -> list[int]:
-    return fleet.api.get_json("/v1/fleet")["hosts"][0]["suspended_aircraft"]
+    """Returns none until the gateway listens, which can be after the aircraft have flown."""
+    hosts = fleet.api.send_request("GET", "/v1/fleet").body.get("hosts", [])
+    return [aircraft for host in hosts for aircraft in host["suspended_aircraft"]]
 
 
 def read_counters(fleet: Fleet) -> dict[str, int]:
