@@ -1,6 +1,7 @@
 //! The drivers of a sensor and of a lane whose device is simulated.
 
 use std::net::SocketAddrV4;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use gerrow_law::Values;
@@ -36,7 +37,8 @@ impl AirframeLink {
         LinkSensor { link: self, sensor: SimulatedSensor::new(setup, seed, aircraft, sensor_index) }
     }
 
-    pub fn into_surfaces_driver(self, config: SurfacesDriverConfig) -> anyhow::Result<impl SurfacesDriver> {
+    /// The driver only sends on its descriptor, so another owner may receive on it.
+    pub fn into_surfaces_driver(self, config: SurfacesDriverConfig) -> anyhow::Result<impl SurfacesDriver + AsFd> {
         let socket = bind_socket(config.local_address)?;
         Ok(LinkLane { link: self, config, socket, report_version: 0, news: LaneNews::default() })
     }
@@ -66,6 +68,12 @@ impl LinkLane {
         if self.news.observe_message(&message) {
             send_wakeup(&self.socket, self.config.device_address);
         }
+    }
+}
+
+impl AsFd for LinkLane {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

@@ -86,7 +86,7 @@ impl<N: HarnessNode> World<N> {
         let (now_ns, mut datagrams) = (self.now_ns, Vec::new());
         let instance = self.get_instance_mut(Process::GATEWAY);
         instance.wakes_on_background = true;
-        instance.inbox.drain_datagrams(now_ns, |bytes| datagrams.push(bytes.to_vec()));
+        instance.inbox.drain_datagrams(now_ns, |_, _, bytes| datagrams.push(bytes.to_vec()));
         self.call_leader(environment, |leader, context| {
             datagrams.iter().for_each(|datagram| leader.handle_datagram(context, 0, datagram));
             leader.request_poll(0, context.now);

@@ -42,7 +42,7 @@ impl Inbox {
     /// Discards what arrived while the sockets were closed.
     pub(super) fn open_sockets(&mut self, now_ns: i64) {
         self.limiter = None;
-        self.drain_datagrams(now_ns, |_| {});
+        self.drain_datagrams(now_ns, |_, _, _| {});
         self.limiter = self.mutes_peers.then(|| Box::new(RateLimiter::new(now_ns)));
     }
 
@@ -83,19 +83,23 @@ impl Inbox {
         self.limiter.as_ref().map_or(0, |limiter| limiter.get_muted_sources())
     }
 
-    /// Passes what has arrived by `now_ns` to `handle_datagram`, background socket first. Nothing is read between two
-    /// calls, so to drop the excess now equals dropping on arrival.
-    pub(super) fn drain_datagrams(&mut self, now_ns: i64, mut handle_datagram: impl FnMut(&[u8])) {
+    /// Passes what has arrived by `now_ns` to `handle_datagram` with its class and its time in the queue, background socket
+    /// first. Nothing is read between two calls, so to drop the excess now equals dropping on arrival.
+    pub(super) fn drain_datagrams(&mut self, now_ns: i64, mut handle_datagram: impl FnMut(TrafficClass, i64, &[u8])) {
         let filtered_sources = self.get_muted_sources();
-        for socket in [&mut self.background, &mut self.prompt] {
+        for (class, socket) in
+            [(TrafficClass::Background, &mut self.background), (TrafficClass::Prompt, &mut self.prompt)]
+        {
             let mut queued_bytes = 0;
-            while let Some((_, sender, mut buffer)) = socket.pop_front_if(|(arrival_ns, ..)| *arrival_ns <= now_ns) {
+            while let Some((arrival_ns, sender, mut buffer)) =
+                socket.pop_front_if(|(arrival_ns, ..)| *arrival_ns <= now_ns)
+            {
                 if filtered_sources >> get_source_index(Some(sender)) & 1 == 0 {
                     queued_bytes += buffer.len() + DATAGRAM_OVERHEAD_BYTES;
                     if queued_bytes > RECEIVE_BUFFER_BYTES {
                         self.drops.overflow_count += 1;
                     } else if self.limiter.as_mut().is_none_or(|limiter| limiter.admit_datagram(now_ns, Some(sender))) {
-                        handle_datagram(&buffer);
+                        handle_datagram(class, now_ns - arrival_ns, &buffer);
                     }
                 }
                 buffer.clear();
@@ -114,6 +118,7 @@ impl Hash for Inbox {
             socket.len().hash(hasher);
             socket.iter().for_each(|(.., bytes)| bytes.hash(hasher));
         }
+        self.background.iter().for_each(|(arrival_ns, ..)| arrival_ns.hash(hasher));
     }
 }
 
@@ -129,7 +134,7 @@ mod tests {
 
     fn drain_first_bytes(inbox: &mut Inbox, now_ns: i64) -> Vec<u8> {
         let mut first_bytes = Vec::new();
-        inbox.drain_datagrams(now_ns, |datagram| first_bytes.push(datagram[0]));
+        inbox.drain_datagrams(now_ns, |_, _, datagram| first_bytes.push(datagram[0]));
         first_bytes
     }
 

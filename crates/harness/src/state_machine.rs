@@ -56,6 +56,10 @@ impl Node for StateMachine {
         self.get_node().handle_datagram(now_ns, datagram, outbox);
     }
 
+    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        self.get_node().handle_queued_datagram(now_ns, queued_ns, datagram, outbox);
+    }
+
     fn handle_log_reply(&mut self, now_ns: i64, reply: LogReply, outbox: &mut Outbox) {
         self.get_node().handle_log_reply(now_ns, reply, outbox);
     }

@@ -34,10 +34,17 @@ impl<N: HarnessNode> World<N> {
 
     /// Returns the time until its next deadline.
     fn poll_onboard_process(&mut self, process: Process) -> i64 {
-        let (now_ns, instance) = (self.now_ns, &mut self.instances[process.get_index()]);
+        let (now_ns, topology, instance) = (self.now_ns, self.get_topology(), &mut self.instances[process.get_index()]);
         let (host_ns, outbox) = (instance.read_clock_ns(now_ns), &mut instance.outbox);
         let node = instance.node.as_mut().expect("the process has started");
-        instance.inbox.drain_datagrams(now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
+        instance.inbox.drain_datagrams(now_ns, |class, queued_ns, bytes| {
+            node.handle_queued_datagram(
+                host_ns,
+                if class.is_timestamped(topology) { queued_ns } else { 0 },
+                bytes,
+                outbox,
+            )
+        });
         instance.device_replies.drain(..).for_each(|reply| node.handle_device_reply(host_ns, reply, outbox));
         instance.disk.take_log_replies().for_each(|reply| node.handle_log_reply(host_ns, reply, outbox));
         instance.surface_reports.drain(..).for_each(|report| node.handle_surface_report(host_ns, &report, outbox));

@@ -188,7 +188,7 @@ impl<N: HarnessNode> World<N> {
         if datagram.sender == Process::GATEWAY {
             datagram.class = gerrow_protocol::node::TrafficClass::Prompt;
         }
-        if datagram.class.is_bound_by(datagram.receiver) {
+        if datagram.class.is_bound_by(datagram.receiver, self.get_topology()) {
             let now_ns = self.now_ns;
             self.get_instance_mut(datagram.receiver).inbox.push_datagram(now_ns, datagram, arrival_ns);
         }

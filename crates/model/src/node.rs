@@ -44,6 +44,10 @@ impl Node for SharedNode {
         self.make_unique().handle_datagram(now_ns, datagram, outbox);
     }
 
+    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        self.make_unique().handle_queued_datagram(now_ns, queued_ns, datagram, outbox);
+    }
+
     fn handle_log_reply(&mut self, now_ns: i64, reply: LogReply, outbox: &mut Outbox) {
         self.make_unique().handle_log_reply(now_ns, reply, outbox);
     }

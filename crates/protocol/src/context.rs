@@ -10,6 +10,7 @@ use crate::config::{BootId, MAX_CLOCK_LEAD_NS, Tuning};
 use crate::keys::KeyRing;
 use crate::message::{LogEntry, Message, RoleReport};
 use crate::node::{DiscreteReply, LogReply, Outbox, SurfaceReport, TrafficClass};
+use crate::trigger::select_class;
 use crate::wire::Codec;
 
 /// The costly operations, such as a signature check or a recomputed frame, that one computer can cause in a frame.
@@ -61,7 +62,7 @@ pub struct Context<'a> {
     /// The earliest time, on [`FrameClock::get_now_ns`], at which the role asked to be polled.
     pub deadline_ns: Option<i64>,
     pub wakes_on_background: bool,
-    /// How far the send time of the message that is being handled is ahead of this clock.
+    /// How far the send time of the message that is being handled was ahead of this clock at its arrival.
     pub sender_lead_ns: i64,
     local_ns: i64,
 }
@@ -129,8 +130,19 @@ impl<'a> Context<'a> {
         class: TrafficClass,
         message: &Message,
     ) {
+        self.send_in_classes(receivers.into_iter().map(|receiver| (receiver, class)), message);
+    }
+
+    /// Sends a message of the frame's first attempt, which wakes no receiver that has another [trigger](crate::trigger).
+    pub fn send_first_attempt(&mut self, receivers: impl IntoIterator<Item = Process>, message: &Message) {
+        let (sender, topology) = (self.get_process(), self.get_topology());
+        let receivers = receivers.into_iter().map(|receiver| (receiver, select_class(sender, receiver, topology)));
+        self.send_in_classes(receivers, message);
+    }
+
+    pub fn send_in_classes(&mut self, receivers: impl Iterator<Item = (Process, TrafficClass)>, message: &Message) {
         let sent_ns = self.endpoint.clock.get_frame_time_ns();
-        self.endpoint.codec.send_message(sent_ns, receivers, class, message, self.outbox);
+        self.endpoint.codec.send_in_classes(sent_ns, receivers, message, self.outbox);
     }
 
     pub fn record_event(&mut self, event: Event) {

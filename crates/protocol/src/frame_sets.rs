@@ -63,6 +63,10 @@ impl DeliveryRuns {
         self.runs[0].1.0.abs_diff(self.runs[1].1.0) <= 1
     }
 
+    pub fn get_last_frame(&self, controller: usize) -> Frame {
+        self.runs[controller].1
+    }
+
     pub fn has_delivered(&self, controller: usize) -> bool {
         self.runs[controller] != Default::default()
     }

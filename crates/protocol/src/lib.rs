@@ -27,11 +27,13 @@ pub mod migration;
 pub mod node;
 mod observer;
 mod onboard;
+mod redundancy;
 mod rounds;
 mod sensor;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod trigger;
 pub mod wire;
 mod withdrawals;
 mod working_set;

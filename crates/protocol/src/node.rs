@@ -5,7 +5,7 @@ use std::ops::Range;
 pub use gerrow_law::driver::{
     DiscreteReply, DiscreteRequest, SensorDriver, SurfaceReport, SurfaceRequest, SurfacesActuation,
 };
-use gerrow_record::{Event, Process};
+use gerrow_record::{Event, Process, Topology};
 
 use crate::command_record::{ChainWrite, CommandRecord};
 use crate::keys::KeyRing;
@@ -17,6 +17,11 @@ use crate::message::{ChainEntry, Condition, RecordRequest};
 /// performs the actions of the outbox in order.
 pub trait Node {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox);
+
+    /// Passes a datagram that has been in the background socket's queue for at least `queued_ns`.
+    fn handle_queued_datagram(&mut self, now_ns: i64, _queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        self.handle_datagram(now_ns, datagram, outbox);
+    }
 
     /// Passes a discrete actuator its device's reply to an [`Actuation::Discrete`].
     fn handle_device_reply(&mut self, _now_ns: i64, _reply: DiscreteReply, _outbox: &mut Outbox) {}
@@ -55,19 +60,26 @@ pub struct Wakeup {
     pub on_background: bool,
 }
 
-/// Selects one of the two sockets of a computer, or for the gateway of each relay. Any other process has only the prompt one.
+/// Selects one of the two sockets of a process, or for the gateway of each relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TrafficClass {
     /// Wakes the receiver.
     Prompt,
-    /// Normally can't change the outcome, so it waits until the receiver wakes for another reason.
+    /// Waits until the receiver wakes for another reason, unless that has set [`Wakeup::on_background`].
     Background,
 }
 
 impl TrafficClass {
     /// Returns whether `process` has the socket of this class.
-    pub fn is_bound_by(self, process: Process) -> bool {
-        self == Self::Prompt || process.is_computer() || process == Process::GATEWAY
+    pub fn is_bound_by(self, process: Process, topology: Topology) -> bool {
+        let is_paired_lane = topology.has_redundant_lanes() && Process::LANES[..2].contains(&process);
+        self == Self::Prompt || process.is_computer() || process == Process::GATEWAY || is_paired_lane
+    }
+
+    /// Returns whether a driver measures the `queued_ns` of [`Node::handle_queued_datagram`]. P4: the queue would otherwise
+    /// hide a clock's lead from the check of a sample, a vote or an acceptance, which only three lanes send in this class.
+    pub fn is_timestamped(self, topology: Topology) -> bool {
+        self == Self::Background && topology.has_redundant_lanes()
     }
 }
 

@@ -193,6 +193,10 @@ impl Hash for OnboardNode {
 
 impl Node for OnboardNode {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        self.handle_queued_datagram(now_ns, 0, datagram, outbox);
+    }
+
+    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         let context = &mut Context::new(&mut self.endpoint, now_ns, outbox);
         let Authenticated { sender, sent_ns, message } = match context.endpoint.codec.open_datagram(datagram) {
             Ok(authenticated) => authenticated,
@@ -243,7 +247,8 @@ impl Node for OnboardNode {
                 if context.get_frame() > Frame::from_time_ns(sent_ns) + STALE_FRAMES
                     && !context.get_clock().is_verified() => {}
             message => {
-                context.sender_lead_ns = sent_ns.saturating_sub(context.get_clock().get_frame_time_ns());
+                context.sender_lead_ns =
+                    sent_ns.saturating_sub(context.get_clock().get_frame_time_ns()).saturating_add(queued_ns);
                 if sender.is_onboard()
                     && context.get_clock().is_from_future(context.sender_lead_ns)
                     && context.endpoint.clock.accept_hint()

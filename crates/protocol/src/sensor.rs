@@ -8,10 +8,10 @@ use gerrow_record::{Event, Frame, Process, Role};
 
 use crate::MILLISECOND_NS;
 use crate::context::{Context, Machine};
-use crate::lane_view::REDUNDANT_FRAMES;
 use crate::link_age::LinkAgeMeter;
 use crate::message::{Message, RoleReport, Sample};
 use crate::node::SensorDriver;
+use crate::redundancy::REDUNDANT_FRAMES;
 
 #[derive(Clone)]
 pub struct Sensor {
@@ -99,7 +99,7 @@ impl Machine for Sensor {
         context.record_event(Event::Sample { frame, values: values.clone() });
         let sample = self.sample.insert(Sample::new(context.get_keys(), frame, values));
         let lanes = if frame <= self.attested_through { context.get_topology().get_lanes() } else { &[] };
-        context.send_message(Process::CHANNELS.iter().chain(lanes).copied(), &Message::Sample(sample.clone()));
+        context.send_first_attempt(Process::CHANNELS.iter().chain(lanes).copied(), &Message::Sample(sample.clone()));
         self.link_age.iter_mut().for_each(|meter| meter.send_probe(frame, context));
         if self.is_sample_invalid {
             // The ground learns of it before the channels report that their law fails.

@@ -106,6 +106,17 @@ impl Codec {
         message: &Message,
         outbox: &mut Outbox,
     ) {
+        self.send_in_classes(sent_ns, receivers.into_iter().map(|receiver| (receiver, class)), message, outbox);
+    }
+
+    /// Like [`Self::send_message`], with a class for each receiver.
+    pub fn send_in_classes(
+        &self,
+        sent_ns: i64,
+        receivers: impl Iterator<Item = (Process, TrafficClass)>,
+        message: &Message,
+        outbox: &mut Outbox,
+    ) {
         let (aircraft, sender) = (self.keys.get_aircraft(), self.keys.get_process());
         let header = Header { version: WIRE_VERSION, aircraft, sender, fingerprint: self.get_fingerprint(), sent_ns };
 
@@ -113,7 +124,7 @@ impl Codec {
         postcard::serialize_with_flavor(&(header, message), Appender(&mut outbox.bytes))
             .expect("encoding to a vector can't fail");
         let body = body_start..outbox.bytes.len();
-        for (index, receiver) in receivers.into_iter().filter(|&receiver| receiver != sender).enumerate() {
+        for (index, (receiver, class)) in receivers.filter(|&(receiver, _)| receiver != sender).enumerate() {
             if index > 0 {
                 outbox.bytes.extend_from_within(body.clone());
             }

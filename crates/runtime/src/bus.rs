@@ -16,12 +16,12 @@ use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmm
 use rustix::time::{ClockId, clock_getres};
 use socket2::SockRef;
 
-use crate::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
+use crate::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns, read_wall_ns};
 use crate::host_aliases::resolve_ipv4_address;
 use crate::muting::RateLimiter;
 use crate::router::Router;
 use crate::socket::DatagramSocket;
-use crate::system::ReceiveBatch;
+use crate::system::{ReceiveBatch, enable_timestamps};
 
 const MAX_SEND_BATCH_COUNT: usize = 16;
 
@@ -66,8 +66,9 @@ pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<DatagramSocket> {
 
 pub struct Bus {
     prompt: Arc<DatagramSocket>,
-    /// Only computers are sent anything in the background class.
     background: Option<DatagramSocket>,
+    /// The wall-clock time just after the background socket was last read, if its datagrams have timestamps.
+    background_read_ns: Option<i64>,
     /// Also ends a wait. Only a process without a background socket has one.
     device: Option<OwnedFd>,
     router: Router,
@@ -88,11 +89,22 @@ pub struct Bus {
 
 impl Bus {
     /// Binds the endpoint of the router's process. With `uses_plain_calls`, each datagram takes its own system call.
-    pub fn bind_endpoint(router: Router, uses_plain_calls: bool) -> anyhow::Result<Self> {
-        let endpoint = router.get_own_endpoint();
+    /// `driver_socket` is bound to the background address, if the process's driver sends from there.
+    pub fn bind_endpoint(
+        router: Router,
+        uses_plain_calls: bool,
+        driver_socket: Option<UdpSocket>,
+    ) -> anyhow::Result<Self> {
+        let (endpoint, topology) = (router.get_own_endpoint(), router.get_topology());
         let prompt = bind_socket(endpoint.prompt)?;
         prompt.set_nonblocking(false)?;
         prompt.set_read_timeout(Some(Duration::from_nanos(RECEIVE_TIMEOUT_NS as u64)))?;
+        let background = TrafficClass::Background
+            .is_bound_by(router.get_process(), topology)
+            .then(|| driver_socket.map_or_else(|| bind_socket(endpoint.background), |socket| Ok(socket.into())))
+            .transpose()?;
+        let timestamped = background.as_ref().filter(|_| TrafficClass::Background.is_timestamped(topology));
+        let background_read_ns = timestamped.map(|socket| enable_timestamps(socket).map(|()| 0)).transpose()?;
         let tick_ns = clock_getres(ClockId::MonotonicCoarse).tv_nsec.max(1);
         Ok(Self {
             prompt: Arc::new(prompt),
@@ -100,10 +112,8 @@ impl Bus {
             may_have_more: false,
             answered_wait_ns: None,
             max_receive_ns: ((RECEIVE_TIMEOUT_NS - 1) / tick_ns + 2) * tick_ns,
-            background: TrafficClass::Background
-                .is_bound_by(router.get_process())
-                .then(|| bind_socket(endpoint.background))
-                .transpose()?,
+            background,
+            background_read_ns,
             device: None,
             own_address: endpoint.prompt,
             router,
@@ -174,8 +184,13 @@ impl Bus {
         if !matches!(state, PromptState::Received { .. }) {
             self.batch.clear_datagrams();
         }
-        if let Some(background) = &self.background {
-            self.batch.receive_from(background, self.uses_plain_calls);
+        match (&self.background, &mut self.background_read_ns) {
+            (Some(background), Some(read_ns)) => {
+                self.batch.receive_with_timestamps(background, self.uses_plain_calls);
+                *read_ns = read_wall_ns();
+            }
+            (Some(background), None) => self.batch.receive_from(background, self.uses_plain_calls),
+            (None, _) => {}
         }
         if state == PromptState::Unknown {
             self.batch.receive_from(&self.prompt, self.uses_plain_calls);
@@ -184,12 +199,17 @@ impl Bus {
         self.may_have_more
     }
 
-    /// Passes the batch's datagrams from unmuted sources to `handle`. Returns how many sources became muted.
-    pub(crate) fn deliver_batch(&mut self, now_ns: i64, mut handle: impl FnMut(&[u8])) -> u32 {
-        for (source, datagram) in self.batch.iter_datagrams() {
+    /// Passes the batch's datagrams from unmuted sources to `handle`, each with its time in the queue or else 0. Returns
+    /// how many sources became muted.
+    ///
+    /// The kernel's timestamps are on the wall clock. For the datagrams that are queued during its step, a step back hides
+    /// their time in the queue as a pause would, and a step forward makes them seem early, which costs a repair.
+    pub(crate) fn deliver_batch(&mut self, now_ns: i64, mut handle: impl FnMut(i64, &[u8])) -> u32 {
+        for ((source, datagram), arrival_ns) in self.batch.iter_with_timestamps() {
             let (sender, payload) = self.router.identify_sender(datagram);
             if source != self.own_address && self.limiter.admit_datagram(now_ns, sender) {
-                handle(payload);
+                let times_ns = self.background_read_ns.zip(arrival_ns);
+                handle(times_ns.map_or(0, |(read_ns, arrival_ns)| (read_ns - arrival_ns).max(0)), payload);
             }
         }
         self.limiter.finish_batch(now_ns, !self.may_have_more);
@@ -273,7 +293,7 @@ pub(crate) mod tests {
 
     pub(crate) fn bind_channels(test_index: u16, uses_plain_calls: bool) -> [Bus; 3] {
         let create_router = |process| Router::new(derive_keys(process), create_routes(test_index));
-        Process::CHANNELS.map(|process| Bus::bind_endpoint(create_router(process), uses_plain_calls).unwrap())
+        Process::CHANNELS.map(|process| Bus::bind_endpoint(create_router(process), uses_plain_calls, None).unwrap())
     }
 
     fn send_to_first(bus: &mut Bus, class: TrafficClass, values: impl IntoIterator<Item = u8>) {
@@ -286,7 +306,7 @@ pub(crate) mod tests {
         let mut values = Vec::new();
         loop {
             let has_more = bus.receive_batch();
-            bus.deliver_batch(read_monotonic_ns(), |datagram| values.extend_from_slice(datagram));
+            bus.deliver_batch(read_monotonic_ns(), |_, datagram| values.extend_from_slice(datagram));
             if !has_more {
                 return values;
             }
@@ -341,7 +361,7 @@ pub(crate) mod tests {
         while receiver.filtered_sources == 0 {
             send_noise(16);
             receiver.receive_batch();
-            receiver.deliver_batch(now_ns, |_| {});
+            receiver.deliver_batch(now_ns, |_, _| {});
         }
         send_noise(20_000);
         send_to_first(&mut peer, TrafficClass::Prompt, [7]);
@@ -366,14 +386,14 @@ pub(crate) mod tests {
         while receiver.filtered_sources == 0 {
             send_to_first(&mut babbler, TrafficClass::Prompt, [0; 16]);
             receiver.receive_batch();
-            receiver.deliver_batch(now_ns, |_| {});
+            receiver.deliver_batch(now_ns, |_, _| {});
         }
         send_to_first(&mut babbler, TrafficClass::Prompt, [0; 20_000]);
         send_to_first(&mut healthy, TrafficClass::Prompt, [7]);
         receiver.receive_batch();
         assert_eq!(receiver.batch.iter_datagrams().map(|(_, bytes)| bytes[bytes.len() - 1]).collect::<Vec<_>>(), [7]);
 
-        receiver.deliver_batch(now_ns + 1_000_000_000, |_| {});
+        receiver.deliver_batch(now_ns + 1_000_000_000, |_, _| {});
         send_to_first(&mut babbler, TrafficClass::Prompt, [8]);
         receiver.receive_batch();
         assert_eq!(receiver.batch.iter_datagrams().count(), 1);

@@ -12,6 +12,10 @@ pub fn read_monotonic_ns() -> i64 {
     read_clock_ns(ClockId::Boottime)
 }
 
+pub(crate) fn read_wall_ns() -> i64 {
+    read_clock_ns(ClockId::Realtime)
+}
+
 pub(crate) fn read_thread_cpu_time_ns() -> i64 {
     read_clock_ns(ClockId::ThreadCPUTime)
 }

@@ -169,7 +169,8 @@ impl EventLoop {
                 self.apply_update(node);
             }
             let outbox = &mut self.outbox;
-            for _ in 0..self.bus.deliver_batch(now_ns, |datagram| node.handle_datagram(now_ns, datagram, outbox)) {
+            let handle = |queued_ns, datagram: &[u8]| node.handle_queued_datagram(now_ns, queued_ns, datagram, outbox);
+            for _ in 0..self.bus.deliver_batch(now_ns, handle) {
                 let offset_ns = self.recorder.get_ring().get_progress().clock_offset_ns.unwrap_or(0);
                 let frame = Frame::from_time_ns(now_ns.saturating_add(offset_ns));
                 outbox.record_event(Event::Note { frame, note: Note::PeerMuted });

@@ -9,7 +9,7 @@ use std::net::SocketAddrV4;
 use arrayvec::ArrayVec;
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::node::TrafficClass;
-use gerrow_record::Process;
+use gerrow_record::{Process, Topology};
 use serde::{Deserialize, Serialize};
 use socket2::SockFilter;
 
@@ -68,6 +68,7 @@ pub struct Router {
     /// During a rotation of the keys, a second cookie of each peer and relay.
     alternate_cookies: Vec<(Process, Cookie)>,
     process: Process,
+    topology: Topology,
 }
 
 impl Router {
@@ -85,6 +86,7 @@ impl Router {
                 .filter_map(|(peer, sender)| Some((sender, derive_alternate_cookie(&keys, peer, sender)?)))
                 .collect(),
             process,
+            topology: keys.get_topology(),
         }
     }
 
@@ -96,6 +98,10 @@ impl Router {
 
     pub(crate) fn get_process(&self) -> Process {
         self.process
+    }
+
+    pub(crate) fn get_topology(&self) -> Topology {
+        self.topology
     }
 
     pub(crate) fn get_own_endpoint(&self) -> Endpoint {

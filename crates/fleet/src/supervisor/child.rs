@@ -142,6 +142,7 @@ impl OnboardProcess<'_> {
         let bus = Bus::bind_endpoint(
             Router::new(membership.keys.clone(), membership.routes.clone()),
             launch.uses_plain_calls,
+            drivers.socket,
         )?;
         let (mut event_loop, mut stored_entries) =
             EventLoop::new(launch.aircraft, bus, drivers.actuator, recorder, &launch.data_directory)?;

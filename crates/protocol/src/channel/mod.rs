@@ -28,6 +28,7 @@ mod transfer;
 
 use std::hash::{Hash, Hasher};
 
+use arrayvec::ArrayVec;
 use commands::CommandQueue;
 use gerrow_law::{LawError, Samples};
 use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Note, Process, Role};
@@ -41,10 +42,11 @@ use tables::RecordedTables;
 use crate::config::{MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS, Tuning};
 use crate::context::{Context, Machine};
 use crate::frame_sets::RecentFrames;
-use crate::lane_view::REDUNDANT_FRAMES;
 use crate::message::{Exchange, FrameInputs, MAX_VOTES_PER_FRAME, Message, Proof, RoleReport, SignedCommand, Vote};
 use crate::node::TrafficClass;
+use crate::redundancy::Redundancy;
 use crate::rounds::RoundTimer;
+use crate::trigger::find_trigger;
 
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;
 /// A healthy sensor's clock can be a hop behind, so its sample comes within two of the longest hops. Two more fit after this.
@@ -75,8 +77,8 @@ pub struct Channel {
     last_exchanges: [Option<u8>; 3],
     /// Whether each peer has asked for samples in this frame and got none.
     has_requested: [bool; 3],
-    /// The frame in which each peer last asked for samples.
-    request_frames: [Frame; 3],
+    /// For each peer; its symptom is a request for samples.
+    peer_redundancies: [Redundancy; 3],
     attestation_request_frame: Frame,
     recent_votes: RecentFrames,
     law_failed: bool,
@@ -117,8 +119,8 @@ impl Channel {
         self.parents.states.prune_records(frame);
     }
 
-    /// Sends the exchange to the next channel once the samples are complete. It goes to both peers when it asks for
-    /// samples, the peers may hold others or a repair has failed, and to a peer that has asked when there is something new for it.
+    /// Sends the exchange to the next channel once the samples are complete. It goes to both peers when it asks them
+    /// for samples, they may hold others or a repair has failed, and to a peer that has asked when there is something new for it.
     fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
         let (lanes, frame) = (&self.parents.lanes, self.frame);
         let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
@@ -126,12 +128,14 @@ impl Channel {
         let may_peers_differ = self.samples.has_recent_conflict()
             || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
             || parent.is_some_and(|(record, _)| held & !record.inputs.samples.sensor_mask != 0);
-        let mut message = None;
+        // The preceding channel's exchange comes unasked. With three lanes, a first request mostly means that a host is late.
+        let asks_both = self.timer.get_round(frame) > 1 || !context.get_topology().has_redundant_lanes();
+        let mut receivers = ArrayVec::<_, 2>::new();
         for (step, peer) in [1, 2].map(|step| (step, (context.get_process().get_index() + step) % 3)) {
+            let is_request = is_request && (step == 1 || asks_both);
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
             // A peer that lacks a sample in every frame soon may not ask any more.
-            let may_lack_sample =
-                lanes.needs_every_path(frame) && frame <= self.request_frames[peer] + REDUNDANT_FRAMES;
+            let may_lack_sample = lanes.needs_every_path(frame) && self.peer_redundancies[peer].is_active(frame);
             let is_due = match self.last_exchanges[peer] {
                 None => is_complete && (step == 1 || may_peers_differ || may_lack_sample) || repair_round > 1,
                 Some(round) => round.max(1) < repair_round,
@@ -141,13 +145,14 @@ impl Channel {
             }
             self.last_exchanges[peer] = (is_complete || repair_round > 0).then_some(repair_round);
             self.has_requested[peer] &= !is_reply;
-            let message = message.get_or_insert_with(|| {
-                let parent = parent.map(|(record, digest)| record.create_derivation(digest));
-                Message::Exchange(Exchange { frame, parent, samples: self.samples.held.clone(), is_request })
-            });
             // A peer that lacks something wakes for the background socket too.
             let class = if is_request { TrafficClass::Prompt } else { TrafficClass::Background };
-            context.send_in_class([Process::CHANNELS[peer]], class, message);
+            receivers.push((Process::CHANNELS[peer], class));
+        }
+        if !receivers.is_empty() {
+            let parent = parent.map(|(record, digest)| record.create_derivation(digest));
+            let exchange = Exchange { frame, parent, samples: self.samples.held.clone(), is_request };
+            context.send_in_classes(receivers.into_iter(), &Message::Exchange(exchange));
         }
     }
 
@@ -275,7 +280,12 @@ impl Channel {
         let active = self.parents.lanes.get_active_controller();
         let controllers = [active, 1 - active].map(|index| Process::CONTROLLERS[index]);
         let vote = Vote { record: record.clone(), proof: Proof::new(context.get_keys(), *digest), repair_round };
-        context.send_message(controllers.into_iter().take(1 + usize::from(is_for_both)), &Message::Vote(vote));
+        let receivers = controllers.into_iter().take(1 + usize::from(is_for_both));
+        if self.attempts.len() > 1 || self.parents.lanes.needs_every_path(self.frame) {
+            context.send_message(receivers, &Message::Vote(vote));
+        } else {
+            context.send_first_attempt(receivers, &Message::Vote(vote));
+        }
     }
 
     /// Records the vote and returns its digest. `note` is recorded if it is not the frame's first.
@@ -346,6 +356,17 @@ impl Channel {
         Some(digest)
     }
 
+    /// Leaves the next frame's samples on the background socket until the trigger's sample or the first round, unless the
+    /// trigger has sent none in this frame.
+    fn await_trigger(&self, context: &mut Context) {
+        let Some(trigger) = find_trigger(context.get_process(), context.get_topology()) else { return };
+        let direct_mask = self.samples.get_held_mask() & !self.samples.get_relayed_mask();
+        context.wakes_on_background |= iter_sensors(direct_mask).all(|sensor| sensor != trigger);
+        if !context.wakes_on_background {
+            context.wake_in_frame(self.frame + 1, self.timer.compute_offset_ns(self.frame + 1, context));
+        }
+    }
+
     /// While the law fails soon after each reset, replays that failure with the next setpoint, after the frame's vote.
     fn replay_failed_run(&mut self, context: &mut Context) {
         let (frame, failures) = (self.frame, &mut self.late_failures);
@@ -374,7 +395,7 @@ fn has_rollback(inputs: &FrameInputs<Samples>) -> bool {
 impl Hash for Channel {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, &self.timer).hash(hasher);
-        (self.last_exchanges, self.has_requested, self.request_frames, self.attestation_request_frame).hash(hasher);
+        (self.last_exchanges, self.has_requested, self.peer_redundancies, self.attestation_request_frame).hash(hasher);
     }
 }
 
@@ -400,7 +421,8 @@ impl Machine for Channel {
                 if frame == self.frame && !context.is_sender_ahead() {
                     self.samples.add_peer_samples(peer, samples, context.get_keys());
                     if is_request {
-                        (self.has_requested[peer], self.request_frames[peer]) = (true, frame);
+                        self.has_requested[peer] = true;
+                        self.peer_redundancies[peer].observe_symptom(frame, context.get_topology());
                     }
                 }
                 if let Some(parent) = parent {
@@ -471,6 +493,7 @@ impl Machine for Channel {
         let is_done =
             held.count_ones() == 3 && !self.attempts.is_empty() && !self.parents.lanes.needs_every_path(frame);
         context.wakes_on_background = !is_chosen && !is_done;
+        self.await_trigger(context);
         context.wake_in_frame(frame + 1, FRAME_NS / 2);
     }
 

@@ -52,7 +52,7 @@ impl ParentTracker {
     }
 
     pub fn handle_status(&mut self, sender: Process, status: Status, context: &mut Context) {
-        self.lanes.update_status(sender, status, context.get_frame());
+        self.lanes.update_status(sender, status, context.get_frame(), context.get_topology());
         if let Some(Lock::Chosen(lock)) = self.lanes.get_lock()
             && self.states.get_computed(lock.digest).is_none()
         {

@@ -4,8 +4,8 @@ use gerrow_law::{Samples, SensorFlags, Values};
 use gerrow_record::{Frame, Process};
 
 use crate::keys::KeyRing;
-use crate::lane_view::REDUNDANT_FRAMES;
 use crate::message::Sample;
+use crate::redundancy::REDUNDANT_FRAMES;
 
 /// Longer than a queue in the network lasts.
 const LATE_SENSOR_FRAMES: u64 = 25;

@@ -15,10 +15,12 @@ use tally::{Candidate, Exclusions, Tally};
 
 use crate::config::NodeConfig;
 use crate::context::{Context, Machine};
-use crate::lane_view::{LaneView, REDUNDANT_FRAMES};
+use crate::lane_view::LaneView;
 use crate::message::{Delivery, Lock, Message, RoleReport, Status};
 use crate::node::LogReply;
+use crate::redundancy::Redundancy;
 use crate::tables::TableStore;
+use crate::trigger::find_trigger;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Controller {
@@ -33,10 +35,8 @@ pub struct Controller {
     lanes: LaneView,
     /// The frame last confirmed, unless that would replace one that is not over. A lock in `lanes` can go back.
     confirmed_frame: Option<Frame>,
-    /// The latest frame in which a lane was known to have missed one, or that was the second in a row to need a repair.
-    miss_frame: Frame,
-    /// The latest frame in which a lane asked for repair.
-    repair_frame: Frame,
+    /// Its symptom is a frame in which a lane asks for repair, or is known to have missed one.
+    redundancy: Redundancy,
     commands: CommandDispatcher,
     tables: TableStore,
 }
@@ -77,11 +77,10 @@ impl Controller {
         let has_peer_delivered = status.deliveries.has_delivered(1 - self.index);
         let previous = get_lock_frame(&self.lanes);
         // Repairs in every frame would fill the lanes' leaky bucket, and then cost a frame.
-        let is_repeated_repair =
-            status.is_repair_request() && std::mem::replace(&mut self.repair_frame, status.frame) + 1 == status.frame;
-        self.lanes.update_status(sender, status, context.get_frame());
-        if self.lanes.count_miss_reports() > 0 || is_repeated_repair {
-            self.miss_frame = context.get_frame();
+        let is_repair_request = status.is_repair_request();
+        self.lanes.update_status(sender, status, context.get_frame(), context.get_topology());
+        if self.lanes.count_miss_reports() > 0 || is_repair_request {
+            self.redundancy.observe_symptom(context.get_frame(), context.get_topology());
         }
         let is_active = self.lanes.get_active_controller() == self.index;
         let was_active = self.is_active.replace(is_active);
@@ -104,8 +103,7 @@ impl Controller {
         let lanes = context.get_topology().get_lanes();
         let own = self.index % lanes.len();
         let frame = context.get_frame();
-        let needs_others =
-            repair_round > 0 || self.lanes.is_silent(own, frame) || frame <= self.miss_frame + REDUNDANT_FRAMES;
+        let needs_others = repair_round > 0 || self.lanes.is_silent(own, frame) || self.redundancy.is_active(frame);
         let is_masked = lanes.len() > 1 && (needs_others || self.lanes.are_both_controllers_delivering());
         std::iter::repeat_n(lanes[own], if is_masked { 1 } else { 2 })
             .chain(lanes.iter().copied().filter(move |&lane| needs_others && lane != lanes[own]))
@@ -149,6 +147,22 @@ impl Controller {
             context.wake_in_frame(frame + 1, 0);
         }
     }
+
+    /// After a frame in which all votes matched and one was the trigger's, leaves the background socket unread until the
+    /// trigger's next vote, or until that is overdue.
+    fn await_votes(&self, context: &mut Context) {
+        let Some(trigger) = find_trigger(context.get_process(), context.get_topology()) else { return };
+        let frame = context.get_frame();
+        let is_done = |candidate: &Candidate| {
+            candidate.proofs[trigger.get_index()].is_some()
+                && (candidate.last_delivery.is_some() || self.lanes.is_chosen(frame))
+        };
+        if matches!(&self.tallies[frame.0 as usize % 3].candidates[..], [candidate] if is_done(candidate)) {
+            context.wake_in_frame(frame + 1, 2 * context.get_hop_delay_ns());
+        } else {
+            context.wakes_on_background = true;
+        }
+    }
 }
 
 impl Machine for Controller {
@@ -176,6 +190,7 @@ impl Machine for Controller {
         self.advance_tallies(context);
         self.exclusions.expire_evidence(context.get_frame(), context.outbox);
         self.deliver_certificates(context);
+        self.await_votes(context);
         self.commands.poll(self.is_active == Some(true), context);
         self.tables.poll(self.lanes.get_lock(), std::iter::empty(), context);
     }

@@ -1,12 +1,13 @@
 //! Receives several IPv4 datagrams in one system call. `rustix` wraps only `sendmmsg`.
 
+use std::io;
 use std::mem::zeroed;
 use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
 use gerrow_relay::MAX_PACKET_BYTES;
-use libc::{iovec, mmsghdr, sockaddr_in};
+use libc::{cmsghdr, iovec, mmsghdr, sockaddr_in, timespec};
 
 use crate::router::COOKIE_BYTES;
 
@@ -16,11 +17,39 @@ const BATCH_DATAGRAMS: usize = 16;
 const SLOT_BYTES: usize = MAX_PACKET_BYTES;
 const _: () = assert!(SLOT_BYTES > COOKIE_BYTES + MAX_DATAGRAM_BYTES && SLOT_BYTES.is_multiple_of(64));
 
+/// The control message of `SO_TIMESTAMPNS` (socket(7)), which is the only one that a socket of this crate enables.
+#[repr(C)]
+struct TimestampMessage {
+    header: cmsghdr,
+    time: timespec,
+}
+
+// SAFETY: `CMSG_SPACE` is arithmetic.
+const _: () =
+    assert!(size_of::<TimestampMessage>() == unsafe { libc::CMSG_SPACE(size_of::<timespec>() as u32) } as usize);
+
+/// Makes the kernel note the wall-clock time at which each datagram for `socket` arrives.
+pub fn enable_timestamps(socket: &UdpSocket) -> io::Result<()> {
+    let (is_enabled, length): (libc::c_int, _) = (1, size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes of `is_enabled` during the call.
+    let result = unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_TIMESTAMPNS,
+            (&raw const is_enabled).cast(),
+            length,
+        )
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 /// The memory that the headers point to. The small parts are together, so that a batch touches few cache lines.
 #[repr(C)]
 struct Slots {
     headers: [mmsghdr; BATCH_DATAGRAMS],
     parts: [(sockaddr_in, iovec); BATCH_DATAGRAMS],
+    timestamps: [TimestampMessage; BATCH_DATAGRAMS],
     bytes: [[u8; SLOT_BYTES]; BATCH_DATAGRAMS],
 }
 
@@ -96,6 +125,19 @@ impl ReceiveBatch {
         while !self.is_full() && self.receive_many(socket, max_count, libc::MSG_DONTWAIT) == max_count {}
     }
 
+    /// Like [`Self::receive_from`], and keeps the timestamps of a socket that has [`enable_timestamps`].
+    pub fn receive_with_timestamps(&mut self, socket: &UdpSocket, is_plain: bool) {
+        // SAFETY: the kernel writes to the slots only during a call, and the pointers stay inside them.
+        unsafe {
+            for index in self.datagram_count..BATCH_DATAGRAMS {
+                let header = &raw mut (*self.slots).headers[index].msg_hdr;
+                (*header).msg_control = (&raw mut (*self.slots).timestamps[index]).cast();
+                (*header).msg_controllen = size_of::<TimestampMessage>() as _;
+            }
+        }
+        self.receive_from(socket, is_plain);
+    }
+
     fn receive_many(&mut self, socket: &UdpSocket, max_count: usize, flags: i32) -> usize {
         let max_count = max_count.min(BATCH_DATAGRAMS - self.datagram_count);
         // SAFETY: `max_count` headers follow `first`. Each points into the slots, to which no reference exists during
@@ -108,8 +150,16 @@ impl ReceiveBatch {
         count
     }
 
+    /// Returns the wall-clock time of the arrival. The kernel sets `msg_controllen` to 0 for a datagram without one.
+    fn get_timestamp_ns(&self, index: usize) -> Option<i64> {
+        let Slots { headers, timestamps, .. } = self.get_slots();
+        let TimestampMessage { header, time } = &timestamps[index];
+        (headers[index].msg_hdr.msg_controllen > 0 && header.cmsg_type == libc::SCM_TIMESTAMPNS)
+            .then(|| time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec))
+    }
+
     fn get_datagram(&self, index: usize) -> (SocketAddrV4, &[u8]) {
-        let Slots { headers, parts, bytes } = self.get_slots();
+        let Slots { headers, parts, bytes, .. } = self.get_slots();
         let address = &parts[index].0;
         let source = SocketAddrV4::new(u32::from_be(address.sin_addr.s_addr).into(), u16::from_be(address.sin_port));
         (source, &bytes[index][..headers[index].msg_len as usize])
@@ -117,7 +167,12 @@ impl ReceiveBatch {
 
     /// Returns each datagram with its source address. Those of [`Self::wait_on`] come last.
     pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddrV4, &[u8])> {
-        (self.awaited_count..self.datagram_count).chain(0..self.awaited_count).map(|index| self.get_datagram(index))
+        self.iter_with_timestamps().map(|(datagram, _)| datagram)
+    }
+
+    pub fn iter_with_timestamps(&self) -> impl Iterator<Item = ((SocketAddrV4, &[u8]), Option<i64>)> {
+        let indexes = (self.awaited_count..self.datagram_count).chain(0..self.awaited_count);
+        indexes.map(|index| (self.get_datagram(index), self.get_timestamp_ns(index)))
     }
 }
 

@@ -14,7 +14,7 @@ mod signal_mask;
 mod socket_drops;
 mod timers;
 
-pub use datagrams::ReceiveBatch;
+pub use datagrams::{ReceiveBatch, enable_timestamps};
 pub use executable::{Executable, prefault_executable, spawn_with_fixed_layout};
 pub use fault_signals::{ignore_sent_fault_signals, take_sent_fault_signals};
 pub use memory::{prefetch_range, prefetch_value};

@@ -134,13 +134,17 @@ impl<N: Node> FaultyNode<N> {
 
 impl<N: Node> Node for FaultyNode<N> {
     fn handle_datagram(&mut self, host_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        self.handle_queued_datagram(host_ns, 0, datagram, outbox);
+    }
+
+    fn handle_queued_datagram(&mut self, host_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         let blocked = self.state.blocked_senders;
         if !blocked.is_empty() && peek_header(datagram).is_some_and(|header| blocked.has_any(header.sender)) {
             self.counters.dropped_datagrams += 1;
             return;
         }
         self.call_inner(host_ns, Some(datagram), outbox, |inner, local_ns, outbox| {
-            inner.handle_datagram(local_ns, datagram, outbox)
+            inner.handle_queued_datagram(local_ns, queued_ns, datagram, outbox)
         });
     }
 

@@ -109,8 +109,12 @@ impl<N: Node> ScenarioNode<N> {
 
 impl<N: Node> Node for ScenarioNode<N> {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        self.handle_queued_datagram(now_ns, 0, datagram, outbox);
+    }
+
+    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         if !self.arrivals.hold_datagram(datagram) {
-            self.refresh_faults(now_ns).handle_datagram(now_ns, datagram, outbox);
+            self.refresh_faults(now_ns).handle_queued_datagram(now_ns, queued_ns, datagram, outbox);
         }
     }
 

@@ -7,6 +7,8 @@ mod spare;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::File;
+use std::net::UdpSocket;
+use std::os::fd::AsFd;
 use std::rc::Rc;
 
 use anyhow::Context;
@@ -65,6 +67,8 @@ pub enum DriverLaunch {
 pub struct Drivers {
     pub sensor: Option<Rc<dyn SensorDriver>>,
     pub actuator: Option<ActuatorDriver>,
+    /// The socket from which a simulated lane's driver sends, on the lane's background address.
+    pub socket: Option<UdpSocket>,
 }
 
 impl DeviceLaunch {
@@ -137,7 +141,8 @@ impl DeviceLaunch {
             return Some(DriverLaunch::User);
         }
         let (config, link) = (&self.config, self.links.get(&aircraft)?.clone());
-        // The bus leaves this port of an actuator unused. An ephemeral one could be that of a process which is not running.
+        // The bus of a lane shares this port, and that of a discrete actuator leaves it unused. An ephemeral one
+        // could be that of a process which is not running.
         let local_address = addresses.get_endpoint(id, config.host_index).background;
         match process.get_role() {
             Role::Sensor(index) => Some(DriverLaunch::Sensor { index, link }),
@@ -211,6 +216,7 @@ impl Drivers {
             }
             Some(DriverLaunch::Surfaces { config, link }) => {
                 let driver = open_link(shared_file, link)?.into_surfaces_driver(config.clone())?;
+                drivers.socket = Some(driver.as_fd().try_clone_to_owned()?.into());
                 drivers.actuator = Some(ActuatorDriver::Surfaces(Box::new(driver)));
             }
             Some(DriverLaunch::Discrete(config)) => {
