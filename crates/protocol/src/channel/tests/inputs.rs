@@ -109,7 +109,12 @@ fn peer_s_parent_is_taken_only_if_it_is_recent_recomputable_and_within_the_rate_
 #[test]
 fn channel_computes_a_limited_number_of_records_in_a_frame() {
     let (mut channel, mut process) = start_channel();
-    channel.parents.lanes.update_status(Process::SURFACES, create_status(FRAME, None), FRAME);
+    channel.parents.lanes.update_status(
+        Process::SURFACES,
+        create_status(FRAME, None),
+        FRAME,
+        gerrow_record::Topology::ONE_LANE,
+    );
     for epoch in (0..50).map(Epoch) {
         let parent = Parent { digest: Digest::GENESIS, epoch, needs_reset: true };
         channel.cast_votes(parent, &mut process.create_context());
