@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use gerrow_law::Law;
-use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Topology};
+use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Role, Topology};
 
 use crate::clock::FrameClock;
-use crate::config::{BootId, MAX_CLOCK_LEAD_NS, Tuning};
+use crate::config::{BootId, MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS, Tuning};
+use crate::congestion::InputDelays;
 use crate::keys::KeyRing;
 use crate::message::{LogEntry, Message, RoleReport};
 use crate::node::{DiscreteReply, LogReply, Outbox, SurfaceReport, TrafficClass};
@@ -52,6 +53,8 @@ pub struct Endpoint {
     pub tuning: Tuning,
     pub boot: BootId,
     pub is_heartbeat_due: bool,
+    /// Only with three lanes.
+    pub input_delays: Option<Box<InputDelays>>,
     /// For each computer, the latest frame in which it caused costly operations, and how many.
     pub costly_operations: [(Frame, u8); 5],
 }
@@ -109,6 +112,26 @@ impl<'a> Context<'a> {
     /// Returns whether the message took over half a frame longer than usual, or else this clock is ahead by that much.
     pub fn is_sender_behind(&self) -> bool {
         self.sender_lead_ns < -FRAME_NS / 2 - self.get_clock().get_round_trip_ns()
+    }
+
+    /// Returns whether the input takes so long that the answer to a request would come too late for its frame.
+    pub fn is_congested(&self) -> bool {
+        self.compute_input_delay_ns() > MAX_HOP_DELAY_NS.max(self.get_clock().get_min_round_trip_ns())
+    }
+
+    /// Returns whether the input takes so long that this process's news of a frame would be outdated.
+    pub fn is_lagging(&self) -> bool {
+        self.compute_input_delay_ns() > FRAME_NS / 2 + self.get_clock().get_min_round_trip_ns()
+    }
+
+    fn compute_input_delay_ns(&self) -> i64 {
+        let Some(delays) = &self.endpoint.input_delays else { return 0 };
+        let senders = match self.get_process().get_role() {
+            Role::Channel(_) => Process::SENSORS,
+            Role::Controller(_) => Process::CHANNELS,
+            _ => Process::LANES,
+        };
+        delays.compute_delay_ns(senders, self.get_frame())
     }
 
     pub fn get_topology(&self) -> Topology {

@@ -11,6 +11,7 @@ mod channel;
 mod clock;
 pub mod command_record;
 pub mod config;
+mod congestion;
 mod context;
 mod controller;
 #[doc(hidden)]

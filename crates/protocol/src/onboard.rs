@@ -107,6 +107,7 @@ impl OnboardNode {
             tuning: config.tuning,
             boot: config.boot,
             is_heartbeat_due: false,
+            input_delays: topology.has_redundant_lanes().then(Box::default),
             costly_operations: Default::default(),
         };
         Self {
@@ -184,7 +185,7 @@ impl OnboardNode {
 }
 
 /// Covers the role's state and the boot, by which a model checker recognizes a state that it has seen. It leaves out
-/// the clock, the heartbeats, the observations and the rate limits.
+/// the clock, the heartbeats, the observations, the input's delays and the rate limits.
 impl Hash for OnboardNode {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (&self.machine, self.endpoint.boot).hash(hasher);
@@ -255,6 +256,12 @@ impl Node for OnboardNode {
                 {
                     context.send_message([sender], &Message::ClockHint);
                 }
+                let (delay_ns, frame) = (context.sender_lead_ns.saturating_neg(), context.get_frame());
+                context
+                    .endpoint
+                    .input_delays
+                    .iter_mut()
+                    .for_each(|delays| delays.observe_message(sender, delay_ns, frame));
                 self.machine.as_machine().handle_message(sender, message, context);
             }
         }

@@ -2,8 +2,14 @@
 
 use gerrow_record::{Frame, Topology};
 
-/// A fault that lasts is masked for this many frames at a time.
+/// The interval of the lanes' periodic status, and the least for which one request masks a fault that lasts.
 pub const REDUNDANT_FRAMES: u64 = 16;
+
+/// Returns for how many frames one request masks a fault that lasts. The budget of requests is in inverse proportion, and
+/// on separate machines they cost the most.
+pub fn get_masked_frames(topology: Topology) -> u64 {
+    if topology.has_redundant_lanes() { 3 * REDUNDANT_FRAMES } else { REDUNDANT_FRAMES }
+}
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Redundancy {
@@ -12,10 +18,10 @@ pub struct Redundancy {
 
 impl Redundancy {
     /// On separate machines most symptoms come from a stall, and extra datagrams make the next one likelier. So with three
-    /// lanes a symptom covers only its own frame, unless it directly follows a covered one (journal/decisions/triggers.md).
+    /// lanes a symptom covers only its own frame, unless it directly follows a covered one (journal/decisions/congestion.md).
     pub fn observe_symptom(&mut self, frame: Frame, topology: Topology) {
         let is_lasting = frame == self.last_frame + 1 || !topology.has_redundant_lanes();
-        self.last_frame = self.last_frame.max(if is_lasting { frame + REDUNDANT_FRAMES } else { frame });
+        self.last_frame = self.last_frame.max(if is_lasting { frame + get_masked_frames(topology) } else { frame });
     }
 
     pub fn is_active(self, frame: Frame) -> bool {
@@ -42,9 +48,9 @@ mod tests {
     }
 
     #[test]
-    fn lasting_fault_shows_once_in_17_frames() {
+    fn lasting_fault_shows_once_after_each_masked_interval() {
         assert_eq!(list_symptoms(Topology::ONE_LANE, |_| true), [100, 117, 134, 151]);
-        assert_eq!(list_symptoms(Topology::THREE_LANES, |_| true), [100, 101, 118, 135, 152]);
+        assert_eq!(list_symptoms(Topology::THREE_LANES, |_| true), [100, 101, 150]);
     }
 
     #[test]

@@ -13,7 +13,7 @@
 //! | the law fails on a setpoint, or overruns with it twice | those without it |
 //! | a reset may carry a rollback | those without it, and with it only if the law fails on those |
 //!
-//! In every 16th frame, a sensor that the parent left out has until mid-frame.
+//! In every 16th frame, a sensor that the parent left out has until mid-frame. So has every sensor while the channel is congested.
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
 mod commands;
@@ -44,11 +44,13 @@ use crate::context::{Context, Machine};
 use crate::frame_sets::RecentFrames;
 use crate::message::{Exchange, FrameInputs, MAX_VOTES_PER_FRAME, Message, Proof, RoleReport, SignedCommand, Vote};
 use crate::node::TrafficClass;
-use crate::redundancy::Redundancy;
+use crate::redundancy::get_masked_frames;
 use crate::rounds::RoundTimer;
 use crate::trigger::find_trigger;
 
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;
+/// The timer's interval while all sensors are silent, as in a suspended aircraft. A sample or a command wakes a channel sooner.
+const IDLE_INTERVAL_FRAMES: u64 = 16;
 /// A healthy sensor's clock can be a hop behind, so its sample comes within two of the longest hops. Two more fit after this.
 const MAX_SAMPLE_WAIT_NS: i64 = FRAME_NS / 2;
 
@@ -77,8 +79,8 @@ pub struct Channel {
     last_exchanges: [Option<u8>; 3],
     /// Whether each peer has asked for samples in this frame and got none.
     has_requested: [bool; 3],
-    /// For each peer; its symptom is a request for samples.
-    peer_redundancies: [Redundancy; 3],
+    /// The frame in which each peer last asked for samples.
+    request_frames: [Frame; 3],
     attestation_request_frame: Frame,
     recent_votes: RecentFrames,
     law_failed: bool,
@@ -135,7 +137,8 @@ impl Channel {
             let is_request = is_request && (step == 1 || asks_both);
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
             // A peer that lacks a sample in every frame soon may not ask any more.
-            let may_lack_sample = lanes.needs_every_path(frame) && self.peer_redundancies[peer].is_active(frame);
+            let may_lack_sample = lanes.needs_every_path(frame)
+                && frame <= self.request_frames[peer] + get_masked_frames(context.get_topology());
             let is_due = match self.last_exchanges[peer] {
                 None => is_complete && (step == 1 || may_peers_differ || may_lack_sample) || repair_round > 1,
                 Some(round) => round.max(1) < repair_round,
@@ -395,7 +398,7 @@ fn has_rollback(inputs: &FrameInputs<Samples>) -> bool {
 impl Hash for Channel {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, &self.timer).hash(hasher);
-        (self.last_exchanges, self.has_requested, self.peer_redundancies, self.attestation_request_frame).hash(hasher);
+        (self.last_exchanges, self.has_requested, self.request_frames, self.attestation_request_frame).hash(hasher);
     }
 }
 
@@ -421,8 +424,7 @@ impl Machine for Channel {
                 if frame == self.frame && !context.is_sender_ahead() {
                     self.samples.add_peer_samples(peer, samples, context.get_keys());
                     if is_request {
-                        self.has_requested[peer] = true;
-                        self.peer_redundancies[peer].observe_symptom(frame, context.get_topology());
+                        (self.has_requested[peer], self.request_frames[peer]) = (true, frame);
                     }
                 }
                 if let Some(parent) = parent {
@@ -464,16 +466,20 @@ impl Machine for Channel {
         let parent = self.parents.find_parent(frame, context);
         let parent_sensors =
             parent.and_then(|parent| Some(self.parents.get_record(parent)?.inputs.samples.sensor_mask));
-        let is_complete = held != 0 && self.samples.get_expected_mask(parent_sensors) & !held == 0;
+        // The other samples are queued and not lost, and each would cause another vote.
+        let awaits_all =
+            held.count_ones() < 3 && context.is_congested() && !context.wait_in_frame(frame, MAX_SAMPLE_WAIT_NS);
+        let is_complete = held != 0 && self.samples.get_expected_mask(parent_sensors) & !held == 0 && !awaits_all;
         let repair_round = self.parents.lanes.get_repair_round(frame);
         if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {
             context.send_message(iter_sensors(!held), &Message::SampleRequest);
         }
         let is_chosen = self.parents.lanes.is_chosen(frame);
         // P1: the rounds depend on `Tuning`, and may be over before a healthy sensor's sample comes.
-        let is_waiting = !is_chosen
-            && self.samples.get_readmitted_mask(parent_sensors) & !held != 0
-            && !context.wait_in_frame(frame, MAX_SAMPLE_WAIT_NS);
+        let is_waiting = awaits_all
+            || !is_chosen
+                && self.samples.get_readmitted_mask(parent_sensors) & !held != 0
+                && !context.wait_in_frame(frame, MAX_SAMPLE_WAIT_NS);
         // The first round only asks, since a vote without the answer would compete with the vote that follows it.
         let min_count = if repair_round > 0 || self.samples.count_live_sensors() == 1 { 1 } else { 2 };
         let has_enough =
@@ -494,7 +500,8 @@ impl Machine for Channel {
             held.count_ones() == 3 && !self.attempts.is_empty() && !self.parents.lanes.needs_every_path(frame);
         context.wakes_on_background = !is_chosen && !is_done;
         self.await_trigger(context);
-        context.wake_in_frame(frame + 1, FRAME_NS / 2);
+        let interval_frames = if self.samples.are_sensors_silent() { IDLE_INTERVAL_FRAMES } else { 1 };
+        context.wake_in_frame(frame + interval_frames, FRAME_NS / 2);
     }
 
     fn list_heap(&self, set: &mut crate::WorkingSet) {

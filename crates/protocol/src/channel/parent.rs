@@ -13,10 +13,13 @@ use super::transfer::Transfer;
 use crate::context::Context;
 use crate::lane_view::LaneView;
 use crate::message::{Derivation, FrameRecord, Lock, Message, Sample, StateChunk, Status};
+use crate::redundancy::REDUNDANT_FRAMES;
 use crate::rounds::LeakyBucket;
 
 /// The delay after a failed transfer is below 2 to the power of this, in frames.
 const MAX_BACKOFF_EXPONENT: u8 = 5;
+/// A channel whose clock is ahead seems congested too, and only its status requests show that to a peer.
+const CONGESTED_REQUEST_WEIGHT: i64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Parent {
@@ -160,7 +163,14 @@ impl ParentTracker {
             }
             None => true,
         };
-        if is_in_doubt && self.last_request.replace(frame) != Some(frame) && self.requests.admit_requests(1, frame) {
+        if is_in_doubt
+            && self.last_request.replace(frame) != Some(frame)
+            && self.requests.admit_requests(
+                if context.is_congested() { CONGESTED_REQUEST_WEIGHT } else { 1 },
+                frame,
+                REDUNDANT_FRAMES,
+            )
+        {
             context.send_message(context.get_topology().get_lanes().iter().copied(), &Message::StatusRequest);
         }
     }

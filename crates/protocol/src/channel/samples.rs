@@ -10,6 +10,9 @@ use crate::redundancy::REDUNDANT_FRAMES;
 /// Longer than a queue in the network lasts.
 const LATE_SENSOR_FRAMES: u64 = 25;
 
+/// Long after the safe state has begun, and after the first hint to a late sensor.
+const SILENT_SENSOR_FRAMES: u64 = 50;
+
 /// In a conflict each peer reports in every frame, and loss doesn't hide this many reports in a row.
 const SILENT_PEER_FRAMES: u64 = 4;
 
@@ -169,6 +172,11 @@ impl SampleSet {
     /// Returns how many sensors have sent a usable sample in this frame or the last.
     pub fn count_live_sensors(&self) -> usize {
         self.last_usable.iter().filter(|&&frame| self.frame <= frame + 1).count()
+    }
+
+    /// Returns whether no sensor has sent a usable sample for [`SILENT_SENSOR_FRAMES`].
+    pub fn are_sensors_silent(&self) -> bool {
+        self.last_usable.iter().all(|&frame| self.frame > frame + SILENT_SENSOR_FRAMES)
     }
 
     /// Returns the sensors of which no sample has come in time for a while, as if their clocks were behind.

@@ -18,7 +18,6 @@ use crate::context::{Context, Machine};
 use crate::lane_view::LaneView;
 use crate::message::{Delivery, Lock, Message, RoleReport, Status};
 use crate::node::LogReply;
-use crate::redundancy::Redundancy;
 use crate::tables::TableStore;
 use crate::trigger::find_trigger;
 
@@ -35,8 +34,6 @@ pub struct Controller {
     lanes: LaneView,
     /// The frame last confirmed, unless that would replace one that is not over. A lock in `lanes` can go back.
     confirmed_frame: Option<Frame>,
-    /// Its symptom is a frame in which a lane asks for repair, or is known to have missed one.
-    redundancy: Redundancy,
     commands: CommandDispatcher,
     tables: TableStore,
 }
@@ -76,12 +73,7 @@ impl Controller {
         }
         let has_peer_delivered = status.deliveries.has_delivered(1 - self.index);
         let previous = get_lock_frame(&self.lanes);
-        // Repairs in every frame would fill the lanes' leaky bucket, and then cost a frame.
-        let is_repair_request = status.is_repair_request();
         self.lanes.update_status(sender, status, context.get_frame(), context.get_topology());
-        if self.lanes.count_miss_reports() > 0 || is_repair_request {
-            self.redundancy.observe_symptom(context.get_frame(), context.get_topology());
-        }
         let is_active = self.lanes.get_active_controller() == self.index;
         let was_active = self.is_active.replace(is_active);
         if was_active != Some(is_active) {
@@ -103,7 +95,8 @@ impl Controller {
         let lanes = context.get_topology().get_lanes();
         let own = self.index % lanes.len();
         let frame = context.get_frame();
-        let needs_others = repair_round > 0 || self.lanes.is_silent(own, frame) || self.redundancy.is_active(frame);
+        let needs_others = repair_round > 0
+            || (self.lanes.is_silent(own, frame) || self.lanes.needs_every_path(frame)) && !context.is_congested();
         let is_masked = lanes.len() > 1 && (needs_others || self.lanes.are_both_controllers_delivering());
         std::iter::repeat_n(lanes[own], if is_masked { 1 } else { 2 })
             .chain(lanes.iter().copied().filter(move |&lane| needs_others && lane != lanes[own]))
