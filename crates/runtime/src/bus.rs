@@ -314,6 +314,30 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn p4_background_datagram_of_three_lanes_comes_with_its_time_in_the_queue() {
+        let bind_lane = |index: usize| {
+            let keys =
+                derive_key_rings(b"secret", 0, Topology::THREE_LANES).swap_remove(Process::LANES[index].get_index());
+            Bus::bind_endpoint(Router::new(keys, create_routes(20)), false, None).unwrap()
+        };
+        let (mut receiver, mut sender, mut outbox) = (bind_lane(0), bind_lane(1), Outbox::default());
+        outbox.send_datagram(Process::LANES[0], TrafficClass::Background, &[0]);
+        outbox.send_datagram(Process::LANES[0], TrafficClass::Prompt, &[1]);
+        // The kernel turns its timestamps on in a work queue, and until then a datagram has the time of its reading.
+        let is_measured = (0..1000).any(|_| {
+            let (start_ns, mut queued_times_ns) = (read_monotonic_ns(), Vec::new());
+            sender.send_datagrams(&outbox);
+            std::thread::sleep(Duration::from_millis(10));
+            receiver.receive_batch();
+            let now_ns = read_monotonic_ns();
+            receiver.deliver_batch(now_ns, |queued_ns, _| queued_times_ns.push(queued_ns));
+            assert!(queued_times_ns.iter().all(|&queued_ns| queued_ns <= now_ns - start_ns), "{queued_times_ns:?}");
+            matches!(queued_times_ns[..], [(10_000_000..), 0])
+        });
+        assert!(is_measured);
+    }
+
+    #[test]
     fn background_socket_is_read_first_and_does_not_wake() {
         // Another test's child process holds copies of the closed sockets until its `exec`, so no port is bound twice.
         for (test_index, uses_plain_calls) in [(0, false), (7, true)] {

@@ -30,3 +30,4 @@ mod sensor_health;
 mod shared_core;
 mod stalled_disks;
 mod surface;
+mod traffic;
