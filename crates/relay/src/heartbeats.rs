@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use gerrow_protocol::config::Fingerprint;
-use gerrow_protocol::keys::{KeyRing, Tag};
+use gerrow_protocol::keys::{KeyRing, Tag, hash_value};
 use gerrow_protocol::message::{HEARTBEAT_TIME_UNIT_NS, Message};
 use gerrow_protocol::wire::{Header, MAX_DATAGRAM_BYTES, WIRE_VERSION};
-use gerrow_record::Process;
+use gerrow_record::{Digest, Process};
 
 use crate::body::{append_value, take_value};
 use crate::messages::MAX_PACKET_DATAGRAMS;
@@ -63,6 +63,11 @@ impl HeartbeatParts {
             report: report.into(),
             short_tag: *tag.first_chunk()?,
         })
+    }
+
+    /// Covers everything but the time and the counter.
+    pub fn hash_contents(&self) -> Digest {
+        hash_value(&(&self.state[..], &self.report[..]))
     }
 }
 

@@ -12,7 +12,7 @@ use gerrow_protocol::MILLISECOND_NS;
 use gerrow_protocol::keys::{KeyRing, Tag, hash_bytes, hash_value};
 use gerrow_protocol::message::{Message, compute_heartbeat_stagger_frames, get_heartbeat_interval_frames};
 use gerrow_protocol::node::TrafficClass;
-use gerrow_protocol::wire::{Header, MAX_DATAGRAM_BYTES, decode_unauthenticated};
+use gerrow_protocol::wire::{Header, MAX_DATAGRAM_BYTES, decode_unauthenticated, peek_header};
 use gerrow_record::{Digest, Frame, Process};
 
 use crate::body::{GatewayBody, MAX_SHARED_BODY_BYTES, RelayBody, RelaySettings, append_value, take_value};
@@ -28,6 +28,9 @@ use crate::packet::{Form, LinkKeys, Opener, PacketHeader, PathId, Sealer, peek_p
 const HEARTBEAT_BATCH_NS: i64 = 18 * MILLISECOND_NS;
 /// The gateway raises the marks of all devices together, also on an idle aircraft. Each reply waits for a disk.
 const MARK_BATCH_NS: i64 = 8 * MILLISECOND_NS;
+/// The processes that answer one request, or report one change, do so within this time. A command's receipt normally
+/// follows its bindings within it too, and then shares their packet.
+const BURST_NS: i64 = 8 * MILLISECOND_NS;
 /// Exceeds the longest time between two of a relay's turns.
 pub(crate) const RELAY_KEEPALIVE_NS: i64 = 700 * MILLISECOND_NS;
 /// Exceeds the time between two packets of an idle gateway.
@@ -50,6 +53,22 @@ struct Quota {
 const PROMPT_QUOTA: Quota = Quota { cost_ns: MILLISECOND_NS / 5, burst_count: 4096 };
 const CONGESTED_QUOTA: Quota = Quota { cost_ns: 100 * MILLISECOND_NS, burst_count: 16 };
 const PERIODIC_QUOTA: Quota = Quota { cost_ns: 150 * MILLISECOND_NS, burst_count: 16 };
+
+/// Lets the first datagram of a burst go at once, and the others share one packet.
+#[derive(Default)]
+struct BurstWindow {
+    end_ns: Option<i64>,
+}
+
+impl BurstWindow {
+    /// Returns the delay of a datagram that arrives at `now_ns`.
+    fn add_datagram(&mut self, now_ns: i64) -> i64 {
+        self.end_ns.take_if(|end_ns| *end_ns <= now_ns);
+        let delay_ns = self.end_ns.map_or(0, |end_ns| end_ns - now_ns);
+        self.end_ns.get_or_insert(now_ns + BURST_NS);
+        delay_ns
+    }
+}
 
 enum Item {
     Heartbeat(HeartbeatParts),
@@ -123,6 +142,13 @@ impl Connection {
     }
 }
 
+/// Covers neither the header nor the tag of `datagram`, which differ between two answers to one request.
+fn hash_message(datagram: &[u8]) -> Digest {
+    let mut message = &datagram[..datagram.len().saturating_sub(Tag::BYTES)];
+    take_value::<Header>(&mut message);
+    hash_bytes(message)
+}
+
 pub struct Relay {
     path: PathId,
     keys: LinkKeys,
@@ -137,6 +163,8 @@ pub struct Relay {
     batch: Vec<Item>,
     history: History,
     batch_deadline_ns: i64,
+    heartbeat_window: BurstWindow,
+    receipt_window: BurstWindow,
     /// The arrival, the sender and the digest of each, oldest first.
     recent_messages: VecDeque<(i64, Process, Digest)>,
     /// By traffic class and process index: the time by which the datagrams so far are within their quota.
@@ -163,6 +191,8 @@ impl Relay {
             history: History::default(),
             recent_messages: VecDeque::new(),
             batch_deadline_ns: i64::MAX,
+            heartbeat_window: BurstWindow::default(),
+            receipt_window: BurstWindow::default(),
             paid_until_ns: [[i64::MIN; Process::PEER_COUNT]; 2],
         }
     }
@@ -188,32 +218,41 @@ impl Relay {
         if datagram.len() > MAX_DATAGRAM_BYTES || !self.charge_quota(now_ns, sender, class) {
             return;
         }
-        let (item, delay_ns) = match (HeartbeatParts::from_datagram(datagram), class) {
-            (Some(parts), _) if parts.sender != sender => return,
-            (Some(parts), TrafficClass::Background) if !self.has_turn(&parts) => return,
-            (Some(parts), TrafficClass::Background) => {
+        let is_periodic = class == TrafficClass::Background;
+        if is_periodic && peek_header(datagram).is_some_and(|header| !self.has_turn(header.sent_ns)) {
+            return;
+        }
+        let (item, delay_ns) = match HeartbeatParts::from_datagram(datagram) {
+            Some(parts) if parts.sender != sender => return,
+            Some(parts) if is_periodic => {
                 self.update_history(now_ns, &parts, datagram);
                 (Item::Heartbeat(parts), HEARTBEAT_BATCH_NS)
             }
-            (Some(parts), TrafficClass::Prompt) => (Item::Heartbeat(parts), self.batch_delay_ns),
-            (None, _) if self.is_duplicate_answer(now_ns, sender, datagram) => return,
-            (None, _) => {
-                let is_mark = matches!(decode_unauthenticated(datagram), Some((_, Message::MarkReply { .. })));
-                let delay_ns = self.batch_delay_ns.max(if is_mark { MARK_BATCH_NS } else { 0 });
-                (Item::Message(sender, datagram.to_vec()), delay_ns)
-            }
+            Some(parts) if self.is_duplicate_answer(now_ns, sender, parts.hash_contents()) => return,
+            Some(parts) => (Item::Heartbeat(parts), self.choose_delay_ns(now_ns, datagram)),
+            None if self.is_duplicate_answer(now_ns, sender, hash_message(datagram)) => return,
+            None => (Item::Message(sender, datagram.to_vec()), self.choose_delay_ns(now_ns, datagram)),
         };
         self.batch.push(item);
         self.batch_deadline_ns = self.batch_deadline_ns.min(now_ns + delay_ns);
     }
 
+    /// Returns how long a prompt `datagram` waits for others that can share its packet.
+    fn choose_delay_ns(&mut self, now_ns: i64, datagram: &[u8]) -> i64 {
+        let delay_ns = match decode_unauthenticated(datagram).map(|(_, message)| message) {
+            Some(Message::Heartbeat(heartbeat)) if !heartbeat.is_stopping => self.heartbeat_window.add_datagram(now_ns),
+            Some(Message::Entry(_)) => self.receipt_window.add_datagram(now_ns),
+            Some(Message::Binding(_)) => BURST_NS,
+            Some(Message::MarkReply { .. }) => MARK_BATCH_NS,
+            _ => 0,
+        };
+        delay_ns.max(self.batch_delay_ns)
+    }
+
     /// A process gets each request through both relays, and answers both. The gateway repeats none within the window.
-    fn is_duplicate_answer(&mut self, now_ns: i64, sender: Process, datagram: &[u8]) -> bool {
+    fn is_duplicate_answer(&mut self, now_ns: i64, sender: Process, digest: Digest) -> bool {
         let start_ns = now_ns - MIN_DUPLICATE_WINDOW_NS - 16 * self.batch_delay_ns;
         while self.recent_messages.pop_front_if(|(time_ns, ..)| *time_ns < start_ns).is_some() {}
-        let mut message = &datagram[..datagram.len().saturating_sub(Tag::BYTES)];
-        take_value::<Header>(&mut message);
-        let digest = hash_bytes(message);
         let is_duplicate = self.recent_messages.iter().any(|recent| (recent.1, recent.2) == (sender, digest));
         if !is_duplicate && self.recent_messages.len() < MAX_PACKET_DATAGRAMS {
             self.recent_messages.push_back((now_ns, sender, digest));
@@ -233,13 +272,13 @@ impl Relay {
         (next_ns <= now_ns).then(|| *paid_until_ns = next_ns).is_some()
     }
 
-    fn compute_period(&self, heartbeat: &HeartbeatParts) -> u64 {
-        let frame = Frame::from_time_ns(heartbeat.get_sent_ns()) + compute_heartbeat_stagger_frames(self.path.aircraft);
+    fn compute_period(&self, sent_ns: i64) -> u64 {
+        let frame = Frame::from_time_ns(sent_ns) + compute_heartbeat_stagger_frames(self.path.aircraft);
         frame.0 / get_heartbeat_interval_frames(Process::CHANNELS[0])
     }
 
-    fn has_turn(&self, heartbeat: &HeartbeatParts) -> bool {
-        let turn = self.compute_period(heartbeat).count_ones() % 2;
+    fn has_turn(&self, sent_ns: i64) -> bool {
+        let turn = self.compute_period(sent_ns).count_ones() % 2;
         self.settings.sends_all_heartbeats || turn == u32::from(self.path.relay_index)
     }
 
@@ -248,7 +287,7 @@ impl Relay {
         let connection = self.connections.last();
         if heartbeat.sender.get_lane().is_some() {
             let packet = connection.map(|Connection { sealer, .. }| (sealer.sender_id, sealer.last_number + 1));
-            self.history.add_heartbeat(self.compute_period(heartbeat), datagram, packet);
+            self.history.add_heartbeat(self.compute_period(heartbeat.get_sent_ns()), datagram, packet);
         }
         let is_heard = connection.is_some_and(|connection| now_ns - connection.received_ns < GATEWAY_SILENCE_NS);
         if is_heard && !self.settings.is_congested {

@@ -21,7 +21,7 @@ use crate::{DatagramSocket, Peers, RelayAddresses, Routes, bind_socket, watchdog
 
 /// Timers expire at multiples of this, so that those of many aircraft share a wake-up.
 const TIMER_RESOLUTION_NS: i64 = 4 * MILLISECOND_NS;
-/// The periodic heartbeats don't wake the process if a timer does within this time.
+/// The periodic heartbeats don't wake the process if a timer does within this time, nor for this long after one has arrived.
 const MAX_BACKGROUND_DELAY_NS: i64 = 4 * TIMER_RESOLUTION_NS;
 const MAX_WAIT_NS: i64 = 500 * MILLISECOND_NS;
 /// An interface that is created again has another index, so the sockets are bound to its name again.
@@ -75,6 +75,8 @@ pub struct RelayLoop {
     timers: BTreeSet<(i64, u32)>,
     batch: ReceiveBatch,
     next_interface_check_ns: i64,
+    /// Whether the last turn received a periodic heartbeat. The other processes of its aircraft are about to send theirs.
+    has_background_traffic: bool,
 }
 
 fn receive_datagrams(
@@ -117,6 +119,7 @@ impl RelayLoop {
             timers: BTreeSet::new(),
             batch: ReceiveBatch::new(),
             next_interface_check_ns: 0,
+            has_background_traffic: false,
         })
     }
 
@@ -155,7 +158,7 @@ impl RelayLoop {
         let ready_mask = self.wait_for_input();
         watchdog::begin_work(read_monotonic_ns());
         apply_updates(self)?;
-        self.receive_from_bus(TrafficClass::Background);
+        self.has_background_traffic = self.receive_from_bus(TrafficClass::Background);
         if ready_mask >> self.links.len() & 1 == 1 {
             self.receive_from_bus(TrafficClass::Prompt);
         }
@@ -176,7 +179,9 @@ impl RelayLoop {
     /// Returns a bit for each readable socket: those of the links, and then the prompt one.
     fn wait_for_input(&self) -> u32 {
         let now_ns = read_monotonic_ns();
-        let deadline_ns = self.timers.first().map_or(i64::MAX, |timer| timer.0).min(now_ns + MAX_WAIT_NS);
+        let max_wait_ns =
+            if self.has_background_traffic { MAX_BACKGROUND_DELAY_NS - TIMER_RESOLUTION_NS } else { MAX_WAIT_NS };
+        let deadline_ns = self.timers.first().map_or(i64::MAX, |timer| timer.0).min(now_ns + max_wait_ns);
         let timeout_ns = if deadline_ns <= now_ns {
             0
         } else {
@@ -190,9 +195,12 @@ impl RelayLoop {
         descriptors.iter().rfold(0, |mask, descriptor| mask << 1 | u32::from(!descriptor.revents().is_empty()))
     }
 
-    fn receive_from_bus(&mut self, class: TrafficClass) {
+    /// Returns whether a datagram has arrived.
+    fn receive_from_bus(&mut self, class: TrafficClass) -> bool {
+        let mut has_received = false;
         let socket = if class == TrafficClass::Prompt { &self.prompt } else { &self.background };
         receive_datagrams(&mut self.batch, socket, self.config.uses_plain_calls, |now_ns, _, bytes| {
+            has_received = true;
             let (cookie, datagram) = bytes.split_first_chunk()?;
             let header = peek_header(datagram).filter(|header| header.sender.is_onboard())?;
             let aircraft = self.aircraft.get_mut(&header.aircraft)?;
@@ -204,6 +212,7 @@ impl RelayLoop {
                 aircraft.update_timer(header.aircraft, &mut self.timers);
             })
         });
+        has_received
     }
 
     fn receive_from_link(&mut self, link_index: usize) {
