@@ -1,8 +1,10 @@
 //! The encoding, the encryption and the measurements.
 
-use gerrow_protocol::message::Message;
+use gerrow_protocol::MILLISECOND_NS;
+use gerrow_protocol::fixtures::{create_command, create_execution, get_keys, sign_command};
+use gerrow_protocol::message::{Binding, Heartbeat, LogEntry, Message};
 use gerrow_protocol::node::TrafficClass;
-use gerrow_record::Process;
+use gerrow_record::{CommandAction, Frame, Process};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -17,6 +19,58 @@ fn each_heartbeat_arrives_once_in_six_packets_a_second() {
     assert_eq!(network.ground_messages.len(), 40 * 35);
     assert!(network.sent_packets.len() <= 40 * 6, "{} packets", network.sent_packets.len());
     assert_eq!(network.find_longest_gap_ms(Process::CHANNELS[0]), 200);
+}
+
+/// Sends each of `messages` a millisecond after the previous one. Returns the delay of each, and the packets of one relay.
+fn measure_burst(messages: &[(Process, Message)]) -> (Vec<i64>, usize) {
+    let mut network = Network::connect(1, 0);
+    // No periodic heartbeat is due then.
+    network.run_for(50);
+    network.clear_history();
+    let start_ns = network.now_ns;
+    for (sender, message) in messages {
+        network.send_to_gateway(*sender, TrafficClass::Prompt, message);
+        network.send_packets();
+        network.run_for(1);
+    }
+    network.run_for(20);
+    let find_delay_ms = |(index, (sender, message)): (usize, &(Process, Message))| {
+        let arrival = network.ground_messages.iter().find(|entry| (entry.1, &entry.2) == (*sender, message))?;
+        // The network delivers a packet in its next step.
+        Some((arrival.0 - start_ns) / MILLISECOND_NS - index as i64 - 1)
+    };
+    let packets = network.sent_packets.iter().filter(|packet| packet.direction == Direction::FromAircraft);
+    (
+        messages.iter().enumerate().filter_map(find_delay_ms).collect(),
+        packets.filter(|packet| packet.get_path_index() == 0).count(),
+    )
+}
+
+#[test]
+fn first_receipt_goes_at_once_with_the_bindings_and_the_other_lanes_share_a_packet() {
+    let (command, frame) = (create_command(1, CommandAction::iter_settings().next().unwrap()), Frame(1));
+    let create_binding =
+        |channel| Message::Binding(Binding::new(get_keys(channel), frame, sign_command(command.clone())));
+    let bindings = Process::CHANNELS.map(|channel| (channel, create_binding(channel)));
+    let receipts = Process::LANES.map(|lane| {
+        let entry = LogEntry::sign_outcome(get_keys(lane), sign_command(command.clone()), create_execution(frame));
+        (lane, Message::Entry(entry))
+    });
+    assert_eq!(measure_burst(&[bindings.clone(), receipts].concat()), (vec![3, 2, 1, 0, 7, 6], 2));
+    assert_eq!(measure_burst(&bindings), (vec![8, 7, 6], 1));
+}
+
+#[test]
+fn first_prompt_heartbeat_and_a_notice_of_a_stop_go_at_once_and_a_second_answer_is_dropped() {
+    let [first, second, third] = Process::CHANNELS;
+    let answers = [(first, 1000), (first, 1001), (second, 1000), (third, 1000)];
+    assert_eq!(
+        measure_burst(&answers.map(|(sender, counter)| (sender, create_heartbeat(counter)))),
+        (vec![0, 6, 5], 2)
+    );
+    let Message::Heartbeat(heartbeat) = create_heartbeat(1001) else { unreachable!() };
+    let notice = Message::Heartbeat(Heartbeat { is_stopping: true, ..heartbeat });
+    assert_eq!(measure_burst(&[(first, create_heartbeat(1000)), (first, notice)]), (vec![0, 0], 2));
 }
 
 #[test]
