@@ -248,7 +248,12 @@ impl KeyRing {
         self.verify_mac(peer, &encode_statement(purpose, digest), tag)
     }
 
-    /// Panics in a sensor or a controller, which have no signing key.
+    /// A sensor, a controller, and a channel that has moved or was added in flight have no signing key.
+    pub fn has_signing_key(&self) -> bool {
+        self.signing_key.is_some()
+    }
+
+    /// Panics unless [`Self::has_signing_key`].
     pub fn sign_digest(&self, purpose: Purpose, digest: Digest) -> SignatureBytes {
         let key = self.signing_key.as_ref().expect("this role has a signing key");
         let signature = key.sign(&encode_statement(purpose, digest));

@@ -251,7 +251,7 @@ impl Adversary {
                         .map_or(Ancestry::Version2, |command| Ancestry::Parent(command.body.compute_mark())),
                     incarnation: observed.map(|command| command.body.incarnation).unwrap_or_default(),
                 };
-                if self.is_channel() {
+                if self.transmitter.get_keys().has_signing_key() {
                     SignedCommand::new(self.transmitter.get_keys(), body)
                 } else {
                     SignedCommand { body, signature: self.forge_signature() }
@@ -281,5 +281,27 @@ impl Adversary {
             index: self.draw_element(&[0, 0, 63, u8::MAX]),
             bytes: vec![0xff; byte_count],
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gerrow_protocol::fixtures::create_config;
+    use gerrow_protocol::keys::KeyRing;
+    use gerrow_record::Topology;
+    use rand::SeedableRng;
+
+    use super::super::{FaultyLaw, Generator};
+    use super::*;
+
+    #[test]
+    fn moved_channel_forges_commands_without_a_signing_key() {
+        let process = Process::CHANNELS[0];
+        let law = Arc::new(FaultyLaw::new(gerrow_law::create_reference_law()));
+        let mut adversary = Adversary::new(&create_config(process), law, Generator::seed_from_u64(1));
+        adversary.replace_keys(&KeyRing::new(0, process, Topology::THREE_LANES, [[0; 16]; _], [None; _]));
+        assert_ne!(adversary.forge_command().signature, adversary.forge_command().signature);
     }
 }

@@ -19,7 +19,7 @@ use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::message::Message;
 use gerrow_protocol::node::{Action, Outbox, TrafficClass};
 use gerrow_protocol::wire::decode_unauthenticated;
-use gerrow_record::{FRAME_NS, Frame, Process, Role};
+use gerrow_record::{FRAME_NS, Frame, Process};
 pub use law::FaultyLaw;
 use observations::Observations;
 use rand::Rng;
@@ -226,10 +226,6 @@ impl Adversary {
 
     fn get_lanes(&self) -> &'static [Process] {
         self.transmitter.get_keys().get_topology().get_lanes()
-    }
-
-    fn is_channel(&self) -> bool {
-        matches!(self.process.get_role(), Role::Channel(_))
     }
 
     fn draw_boolean(&mut self) -> bool {
