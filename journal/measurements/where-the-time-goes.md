@@ -75,3 +75,64 @@ So **a packet between machines costs about 85 µs, and a wake-up 46.**
 
 **The rehearsal** of the hard case had 400 aircraft on 24 onboard machines for 30 s, with the default `ttl_ms`. It missed 51% of the frames, and 485 of 641 commands executed. Without shedding it missed 33%, 633 executed, and one setpoint
 executed 12 frames after its first binding (P3), because its aircraft missed five frames and entered the safe state.
+
+## The steps
+
+Dev builds on 24 onboard machines without shedding, one run of 10 to 12 s each. The two series had different machines: in the first, one or two lost 1.5 to 2.5 cores, and those of the second were all slower.
+*Triggers* and *silence* are the two steps of the change to the onboard protocol, and the second includes the first and the [devices' changes](devices-and-supervisor.md).
+
+| Series | Aircraft a machine | Build | Missed per million | Time slices | Packets for an aircraft-frame |
+|---|---|---|---|---|---|
+| 1 | 16 | the limit | 3,917 | | 21 |
+| | | 8fe79262 | 198,776 | 35.6 | 36 |
+| | | triggers | 102,461; 175,078 | 25.4; 29.2 | 29; 33 |
+| | | the same on three of the four cores | 81,046 | 27.1 | 32 |
+| | 8 | triggers | 61 | 17.9 | 25 |
+| 2 | 16 | the limit | 282 | | 19 |
+| | | 8fe79262 | 675,846 | 42.0 | 42 |
+| | | silence | 531,810; 345,794 | 37.3; 33.8 | 34; 33 |
+| | | the same without loss or faults | 389,318 | 35.4 | 34 |
+| | | the same on three of the four cores | 329,057 | 30.3 | 31 |
+| | | the same with 400 aircraft on 25 machines, which form no closed groups of six | 674,746 | 38.0 | 33 |
+| | 12 | 8fe79262 | 49,194 | 32.0 | 32 |
+| | | silence | 8,333 | 20.8 | 25 |
+| | 8 | silence | 52 | 18.3 | 24 |
+
+The two collapsed runs of *silence* with loss had 5 and 4 violations of P3, and that of 8fe79262 none. About as many commands were late in each, and a recorded stall excused the others.
+
+**Wrong guess:** that requests for lost datagrams drive the collapse. It happens without any loss. A missed frame costs more than a good one: the lanes then send 6 to 7.5 statuses instead of 0.8, and wake 13 times instead of 5.6.
+
+## The hard case
+
+The reference scenario with scaled rates and default settings for 30 s, on 276 onboard, 9 gateway and 15 airframe machines, with three gateways. The build was this work's at its last merge but for some corrections.
+After 15 s every aircraft got a cargo release. A tenth of a second later, all processes of one onboard machine and of one gateway's leader were stopped, and 6 s after that killed. Each size flew once.
+
+| | Rehearsal: 348 aircraft on 24 | 240 on 24 | **4,000 on 276** | 2,400 on 276 |
+|---|---|---|---|---|
+| Aircraft a machine | 14.5 | 10 | 14.5 | 8.7 |
+| Missed frames per million | 97,646 | 25,589 | 38,242 | 2,047 |
+| Frames in the safe state | 13,083 | 912 | 117,357 | 1,303 |
+| Commands executed | 553 of 560 | all 381 | 6,171 of 6,463 | 3,897 of 3,898 |
+| The others | 4 refused, 3 lost | | 276 lost, 8 refused, 8 unknown | 1 lost |
+| Executed twice | 0 | 0 | 0 | 0 |
+| A command's median; p99; maximum, s | 0.16; 1.1; 9.2 | 0.12; 0.8; 8.5 | 0.17; 3.0; 10.7 | 0.14; 1.7; 9.8 |
+| Commands over 5 frames after their first binding, outside the timing conditions | 11 | 11 | 339 | 185 |
+| Violations | none | 1 of P3 | none | none |
+| Busy; stolen cores of an onboard machine | 2.3; 0.25 | 1.8; 0.25 | 1.8; 0.38 | 1.5; 0.42 |
+| Cores of the busiest gateway machine | 0.9 | 0.6 | 2.4 | 1.5 |
+
+The two lost machines' records are missing, so each promise is only partly checked. The violation is a command that executed 34 frames after its first binding, 0.7 s after the two losses; its record was not read.
+
+**4,000 aircraft start, and stay correct, but they don't fly well.** They missed about 2,500 frames a second before the peak, and 11,000 after it. Most of the lost commands belong to one slow airframe host ([bug 1451](../bugs/1451-fleet-command-overloads-a-slow-airframe-host.md)).
+24 onboard hosts suspended aircraft at some time. With 2,400 aircraft, 5,414 processes moved off slow machines, and the fault injector crashed 26 times ([bug 1450](../bugs/1450-moved-channel-crashes-when-it-forges.md)).
+
+With 2,400 aircraft, from the 248 machines whose export had finished:
+
+| Phase | Half | 90% | Last, in the median frame | Long tail |
+|---|---|---|---|---|
+| sample | 0.1 | 0.7 | 17.8 | 17.1 |
+| vote | 2.2 | 5.8 | 19.4 | 13.6 |
+| delivery | 4.1 | 8.1 | 19.5 | 11.4 |
+| application | 4.7 | 9.0 | 19.8 | 10.8 |
+
+An onboard machine computed for 8% of its time, was in the kernel for 29%, waited for its disk for 0.2%, lost 11%, and was idle for 52%. Stolen time and the p99 of `sample` correlate at 0.82.
