@@ -32,10 +32,12 @@ use super::promotion::{ScheduledAircraft, SharedPid};
 const MIN_AIRCRAFT_COUNT: usize = 4;
 /// A lane's first outputs may come too late to move the surface.
 const MIN_FLOWN_FRAME_COUNT: u64 = 5;
-const PROBE_PRIORITY: i32 = 1;
+/// Above a process that the watchdog has lowered.
+const PROBE_PRIORITY: i32 = 3;
 /// The consecutive saturated cycles before each suspension. The first takes twice as many, since a backlog follows a stall.
 const SATURATED_CYCLE_COUNT: u32 = 4;
-/// Those before the first suspension on a core whose frames are not known to be costly. A cold start can saturate it too.
+/// Those before the first suspension on a core whose frames are not known to exceed it. A cold start, a slow
+/// moment or one babbling process can saturate it too, and costs fewer frames than a suspension.
 const UNEXPECTED_SATURATION_CYCLE_COUNT: u32 = 40;
 /// If the aircraft use less of a saturated core, the cause is a stall, a service or another real-time program.
 const MIN_SATURATING_SHARE: f64 = 0.6;
@@ -121,7 +123,7 @@ impl Policy {
 
     /// The core has been saturated for `cycle_count` cycles, and its aircraft have used `aircraft_share` of the last ones.
     fn handle_saturation(&mut self, aircraft_count: usize, aircraft_share: f64, cycle_count: u32) {
-        let is_expected = self.suspended_count > 0 || self.demand >= MIN_SATURATING_SHARE;
+        let is_expected = self.suspended_count > 0 || self.demand > FULL_UTILIZATION;
         if !is_expected && cycle_count < UNEXPECTED_SATURATION_CYCLE_COUNT {
             return;
         }
@@ -400,8 +402,8 @@ mod tests {
     }
 
     #[test]
-    fn short_saturation_suspends_only_on_a_core_with_costly_frames() {
-        for (demands, expected_count) in [(&[][..], 0), (&[0.3], 0), (&[0.8], 9)] {
+    fn short_saturation_suspends_only_on_a_core_whose_frames_exceed_it() {
+        for (demands, expected_count) in [(&[][..], 0), (&[0.3], 0), (&[0.8], 0), (&[0.95], 9)] {
             let mut policy = Policy::default();
             run_intervals(&mut policy, demands);
             policy.handle_saturation(AIRCRAFT_COUNT, 0.9, 8);

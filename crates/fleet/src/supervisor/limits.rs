@@ -11,7 +11,7 @@ use super::log::log_warning;
 use super::scheduling::MIN_FRAME_PRIORITY;
 
 /// 40 aircraft, for a host that does not measure their cost. More can saturate the core.
-const MAX_PROCESSES_PER_CORE: usize = 40 * 13;
+pub const MAX_PROCESSES_PER_CORE: usize = 40 * 13;
 /// 100 aircraft, for a host whose cores suspend those that don't fit. Beyond this, the suspended ones fill the core.
 const MAX_SHEDDABLE_PROCESSES_PER_CORE: usize = 100 * 13;
 /// A lower bound, with the recorder ring and the kernel's share.

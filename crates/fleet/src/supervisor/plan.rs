@@ -150,8 +150,8 @@ impl Plan {
         }
         let is_ranked = |assignment: &Assignment| assignment.promoted_priority > assignment.priority;
         plan.sheds_by_core = options.sheds_overload && plan.assignments.values().any(is_ranked);
-        if plan.sheds_by_core && plan.get_service_priority().is_some() && options.core_count.is_none() {
-            plan.service_core_count = count_service_cores(plan.usable_cores.len());
+        if plan.sheds_by_core && options.core_count.is_none() {
+            plan.service_core_count = count_service_cores(plan.processes.len(), plan.usable_cores.len());
             let cores = &plan.usable_cores[plan.service_core_count..];
             plan.assignments = assign_aircraft(&plan.addresses.fleet, ids, cores, permitted_priority);
         }

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use super::limits::MAX_PROCESSES_PER_CORE;
 use crate::{Fleet, ProcessId};
 
 pub const MIN_FRAME_PRIORITY: i32 = 11;
@@ -24,10 +25,10 @@ pub fn select_service_priority(process_count: usize, core_count: usize) -> Optio
     (process_count > core_count * DENSE_PROCESSES_PER_CORE).then_some(SERVICE_PRIORITY)
 }
 
-/// Returns how many of a dense host's cores get no aircraft. The services take about this share anyway, and a thread of
-/// normal priority, such as the journal's, can't collect it from the gaps of several cores.
-pub fn count_service_cores(core_count: usize) -> usize {
-    core_count / 8
+/// Returns how many cores get no aircraft. A thread of normal priority, such as the journal's, can't collect its time
+/// from the gaps of several full cores. A fleet that may fit gets every core, since it would otherwise be overloaded.
+pub fn count_service_cores(process_count: usize, core_count: usize) -> usize {
+    if process_count > core_count * MAX_PROCESSES_PER_CORE { core_count / 8 } else { 0 }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +93,11 @@ mod tests {
             permitted_priority,
         );
         assignments.values().filter(|assignment| assignment.core == 0).map(|assignment| assignment.priority).collect()
+    }
+
+    #[test]
+    fn only_a_fleet_beyond_the_fixed_limit_leaves_cores_to_the_services() {
+        assert_eq!([1000, 1280, 1800].map(|aircraft_count| count_service_cores(aircraft_count * 12, 32)), [0, 0, 4]);
     }
 
     #[test]
