@@ -202,9 +202,12 @@ fn compute_median(mut values: Vec<f64>) -> f64 {
 
 /// Returns the indexes of a core's aircraft, with those to suspend first. The others' phases stay evenly spread, so that
 /// the services never wait long. An aircraft that has not flown yet is last, so that a start gets every one flying once.
-fn sort_for_suspension(aircraft_count: usize, has_flown: impl Fn(usize) -> bool) -> Vec<usize> {
-    let mut indexes = Vec::from_iter(0..aircraft_count);
-    indexes.sort_by_cached_key(|&index| std::cmp::Reverse((has_flown(index), index.reverse_bits())));
+///
+/// The start deals the `numbers` to `core_count` cores in turn. The order follows those, so no retirement changes it.
+fn sort_for_suspension(numbers: &[u32], core_count: usize, has_flown: impl Fn(usize) -> bool) -> Vec<usize> {
+    let mut indexes = Vec::from_iter(0..numbers.len());
+    let get_rank = |index: usize| (numbers[index] as usize / core_count.max(1)).reverse_bits();
+    indexes.sort_by_cached_key(|&index| std::cmp::Reverse((has_flown(index), get_rank(index))));
     indexes
 }
 
@@ -339,7 +342,8 @@ impl CoreShedder {
 
     fn apply_policy(&mut self, aircraft: &[ScheduledAircraft]) {
         let has_flown = |index: usize| has_aircraft_flown(&aircraft[index].lane_rings);
-        let indexes = sort_for_suspension(aircraft.len(), has_flown);
+        let numbers = Vec::from_iter(aircraft.iter().map(|aircraft| aircraft.number));
+        let indexes = sort_for_suspension(&numbers, self.context.aircraft_core_count, has_flown);
         let (suspended_indexes, running_indexes) = indexes.split_at(self.policy.suspended_count.min(indexes.len()));
         for aircraft in suspended_indexes.iter().map(|&index| &aircraft[index]) {
             if self.suspended.insert(aircraft.number) {
@@ -436,7 +440,14 @@ mod tests {
 
     #[test]
     fn running_phases_stay_spread_and_an_aircraft_that_has_not_flown_is_last() {
-        assert_eq!(sort_for_suspension(8, |_| true), [7, 3, 5, 1, 6, 2, 4, 0]);
-        assert_eq!(sort_for_suspension(4, |index| index != 3), [1, 2, 0, 3]);
+        assert_eq!(sort_for_suspension(&[1, 3, 5, 7, 9, 11, 13, 15], 2, |_| true), [7, 3, 5, 1, 6, 2, 4, 0]);
+        assert_eq!(sort_for_suspension(&[0, 1, 2, 3], 1, |index| index != 3), [1, 2, 0, 3]);
+    }
+
+    #[test]
+    fn retirement_keeps_the_order_of_the_other_aircraft() {
+        let numbers = [0, 2, 3, 4, 5, 6, 7];
+        let order = sort_for_suspension(&numbers, 1, |_| true).into_iter().map(|index| numbers[index]);
+        assert_eq!(Vec::from_iter(order), [7, 3, 5, 6, 2, 4, 0]);
     }
 }
