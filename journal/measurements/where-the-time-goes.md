@@ -136,3 +136,55 @@ With 2,400 aircraft, from the 248 machines whose export had finished:
 | application | 4.7 | 9.0 | 19.8 | 10.8 |
 
 An onboard machine computed for 8% of its time, was in the kernel for 29%, waited for its disk for 0.2%, lost 11%, and was idle for 52%. Stolen time and the p99 of `sample` correlate at 0.82.
+
+## After: commit f7c6edb7
+
+The same job on 60 other machines, with the seeds 8101 to 8103. **These were three to four times as busy as those of the first table,** so compare only within this one. The later fix of [bug 1480](../bugs) gave some repairs back, and has not flown on separate machines.
+
+| | The limit | b92710e | f7c6edb7 |
+|---|---|---|---|
+| Missed frames per million | 6,037; 10,985; 7,565 | 133,338; 89,420; 17,015 | 85,780; 31,252; 34,305 |
+| Frames in the safe state | | 23,213; 11,504; 955 | 12,738; 1,377; 2,281 |
+| A frame's median, ms | 6.3; 6.8; 5.1 | 7.2; 8.9; 6.5 | 7.7; 7.3; 7.4 |
+| Commands not executed, of about 245 | | 0; 1; 0 | 1; 0; 0 |
+| A command's median, ms | | 98; 85; 81 | 106; 78; 73 |
+| Its p99, ms | | 781; 316; 291 | 945; 202; 298 |
+| Time slices for an aircraft-frame | 11 at least | 36.1; 37.1; 32.3 | 30.6; 27.9; 28.6 |
+| Stolen from an onboard machine in use, cores | 0.75; 0.79; 0.64 | 0.79; 0.87; 0.64 | 0.78; 0.78; 0.81 |
+
+No promise was violated.
+
+| Phase of the second run | Half | 90% | Last, in the median frame | Long tail | The last is on the slowest tenth of the machines |
+|---|---|---|---|---|---|
+| sample | 0.1 | 1.5 | 17.9 | 16.4 | 37% |
+| vote | 3.6 | 8.4 | 19.5 | 11.1 | 35% |
+| delivery | 6.6 | 12.4 | 19.7 | 7.3 | 19% |
+| application | 7.5 | 13.8 | 19.8 | 6.0 | 18% |
+
+| Computing (user space) | Sending and switching (kernel) | Waiting for the disk | Stolen | Idle, waiting for a timer or a datagram |
+|---|---|---|---|---|
+| 8% | 27% | 0.0% | 20% | 46% |
+
+Each time slice first waited 0.38 to 0.47 ms for its core. Stolen time and the p99 of `sample` correlate at 0.88, 0.84 and 0.87. The median machine lost 0.7 cores, so no move could escape it.
+
+Two sets of 24 onboard machines then flew for 15 s. A cell has the first set's runs, and after the slash the second's. They lost 0.7 to 0.9, and 0.4 to 0.6 cores.
+
+| Aircraft a machine | Build | Missed per million | Frames in the safe state | Commands not executed | Their p99, ms | Violations |
+|---|---|---|---|---|---|---|
+| 16 | the limit | 75,385 / 1,917 | | | | |
+| | b92710e | 423,365 / 201,472 | 29,453 / 16,432 | 2 / 2 | 1,202 / 1,596 | 2 / 0 |
+| | f7c6edb7 | 411,708; 261,368 / 61,052; 129,448 | 50,817; 31,874 / 1,487; 21,339 | 5; 3 / 0; 1 | 1,487; 1,676 / 239; 166 | none |
+| 12 | f7c6edb7 | 146,847 / 9,028 | 22,394 / 31 | 1 / 0 | 605 / 170 | none |
+
+Two earlier runs of nearly that build at 16 a machine, on slower processors, missed 338,433 and 350,616, with one violation of P3.
+
+## The targets on separate machines
+
+| Target | Result | What stands in the way |
+|---|---|---|
+| 17 time slices, from 35 | **Missed.** 18 on quiet machines, from 27; 28 to 31 on busy ones, where b92710e takes 32 to 37. | A stage whose [trigger](../decisions/triggers.md) is late wakes for every datagram again. |
+| Missed frames within twice the limit | **Missed.** 14, 2.8 and 4.5 times. On quiet machines 8fe79262 was already level with it. | A missed frame costs more than a good one, and the limit has no such feedback: 29 to 31 packets for an aircraft-frame against 21. |
+| A quarter of b92710e's | **Missed.** 0.64, 0.35 and 2.0 times, and 0.63 in the sum. | The same. The limit itself was a tenth of b92710e's. |
+| 16 aircraft a machine | **Missed.** No violation in four runs, but only one executed every command with a p99 under 500 ms. | A healthy frame has 24 packets, which leaves a machine's one tunnel thread a quarter of headroom or less. The statuses after a miss use that up. |
+
+The next step is a missed frame that needs no announcement: a channel would have to learn of the miss from the next frame's ordinary traffic. [Cutting the statuses alone](../decisions/congestion.md) gained too little.
