@@ -16,6 +16,8 @@ The journal says why gerrow is as it is: each problem, the options with their nu
 - [One round timer](decisions/timing-layer.md)
 - [A fault that needs a repair in every frame](decisions/lasting-repairs.md)
 - [Requests for what is only late](decisions/late-requests.md)
+- [One wake-up for each stage](decisions/triggers.md)
+- [Congestion on separate machines](decisions/congestion.md)
 - [A busy core must not make itself busier](decisions/overload.md)
 - [A safe state that ends without a reset](decisions/reset-after-minority-output.md)
 - [The surface on a starved machine](decisions/surface-stalls.md)
@@ -48,6 +50,7 @@ The journal says why gerrow is as it is: each problem, the options with their nu
 - [A gateway core without I/O](decisions/gateway-core.md)
 - [One driver thread and group commit](decisions/gateway-group-commit.md)
 - [The gateway's throughput](decisions/gateway-throughput.md)
+- [The ground path's cost](decisions/ground-path-cost.md)
 - [Replicating the gateway's journal](decisions/gateway-replication.md)
 - [The Raft library](decisions/raft-library.md)
 - [The first election](decisions/first-election.md)
@@ -93,6 +96,7 @@ The journal says why gerrow is as it is: each problem, the options with their nu
 - [New builds and laws in flight](decisions/releases.md)
 - [Moving processes off slow and dead hosts](decisions/automatic-moves.md)
 - [Shedding aircraft beyond a host's capacity](decisions/shedding.md)
+- [Shedding on one host](decisions/core-shedding.md)
 - [One way to change a fleet](decisions/fixed-base-layout.md)
 
 ### The runtime
@@ -102,6 +106,7 @@ The journal says why gerrow is as it is: each problem, the options with their nu
 - [Normal priority on several hosts](decisions/normal-priority.md)
 - [A process that loops under `SCHED_FIFO`](decisions/hung-processes.md)
 - [Outages that no probe saw](decisions/code-pages.md)
+- [A wake-up's working set](decisions/working-set.md)
 - [Whom a flood is charged to](decisions/muting.md)
 - [Sharing packets between machines](decisions/packet-sharing.md)
 
@@ -152,6 +157,9 @@ Some entries name the parts of one redesign by letters: [G](decisions/journal-id
 
 ### Performance
 
+- [Where the time goes](measurements/where-the-time-goes.md), and [on one machine](measurements/where-the-time-goes-on-one-machine.md)
+- [The devices and the supervisor](measurements/devices-and-supervisor.md)
+- [The offline interfaces](measurements/offline-interfaces.md)
 - [A cheaper frame](measurements/cheaper-frame.md)
 - [What the fixes since 829db40 cost](measurements/cost-of-the-fixes.md)
 - [The fleet on separate machines, after moves and shedding](measurements/fleet-on-separate-machines.md)

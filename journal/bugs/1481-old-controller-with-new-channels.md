@@ -1,0 +1,7 @@
+# Bug 1481: an old controller with new channels misses frames (open)
+
+**Found by** an independent test of an upgrade from 8fe79262.
+
+**How it showed.** With the other controller's host down, 1% loss and hops of 2 ms, the aircraft missed 31 to 35 of 1,500 frames. With either build alone it missed 4 to 9, and with hops under 0.5 ms none.
+
+**Cause, not confirmed.** New channels send two of the three votes [to the background socket](../decisions/triggers.md), for which an old controller does not wake.
