@@ -107,3 +107,24 @@ fn bad_input_exits_with_2_and_keeps_a_foreign_record() {
     }
     assert!(segment_path.exists());
 }
+
+/// Bug 1480: this fault's symptoms are intermittent, and they filled the buckets of requests only after about 12 s.
+#[test]
+fn replaying_sensor_costs_three_lanes_no_frame_in_a_minute() {
+    const REPLAY_SCENARIO: &str = r#"
+aircraft = 1
+hosts = 7
+gateway_hosts = 1
+gateway_replicas = 1
+airframe_hosts = 0
+automatic_moves = false
+duration_s = 60
+bus = { loss = 0, delay_ms = 0.3, jitter_ms = 0 }
+fault = [{ kind = "byzantine", target = "sensor:1", mode = "replay", at_s = 1 }]
+"#;
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("scenario.toml"), REPLAY_SCENARIO).unwrap();
+    run_successfully(directory.path(), 2, "sim scenario.toml --seeds 0..2 --output-directory out");
+    let frames = &read_report(directory.path())["frames"];
+    assert_eq!((frames["total"].as_u64(), frames["missed"].as_u64()), (Some(6000), Some(0)));
+}

@@ -8,6 +8,8 @@ in three places, and a lane behind a queue announced a miss and a lock for each 
 
 ## Each change
 
+**The figures below predate [bug 1480](../bugs/1480-intermittent-sensor-fault-exhausts-the-requests.md).** Its fix restored the whole budget of requests, and two symptoms within 4 frames now open the paths. That costs about a third of the gain.
+
 Packets between machines for an aircraft-frame, in the simulator at 1% loss, without the devices'. *Busy* is `busy_four_cores`. For *one slow host*, a patched simulator added 15 to 45 ms to one of six hosts' hops.
 
 | Change | Compared in | Before | After |
@@ -16,7 +18,7 @@ Packets between machines for an aircraft-frame, in the simulator at 1% loss, wit
 | A channel's first request goes to the next channel only | busy | 28.7 | 28.1 |
 | A congested process asks nothing; the third lane informs only the peer that needs it; a missed frame is one symptom. Measured only together | one slow host | 28.0 | 24.1 |
 | A lagging lane announces nothing | one slow host | 24.1 | 22.7 |
-| A quarter of the budget of requests, with paths that stay open for 48 frames. A third was kept | hops of 1 to 8 ms | 32.0 | 27.4 |
+| A quarter of the budget of requests, with paths that stay open for 48 frames. A third was tried further, and undone | hops of 1 to 8 ms | 32.0 | 27.4 |
 | All, with [the triggers](triggers.md) | quiet; busy | 22.8; 28.7 | 22.3; 26.8 |
 
 With 17 aircraft for each busy machine, 24 seeds missed 43,072 of 144,000 frames before and 22,786 after. A seed either collapses or doesn't, so similar builds gave 11,000 to 24,000. With 8 aircraft the missed frames are unchanged.
@@ -44,6 +46,7 @@ Those were 6 to 7.5 packets a frame in the collapse, with 13 slices in the lanes
 | Attempt | Result |
 |---|---|
 | Only requests in two frames in a row show a lasting fault | After an outage the bucket admits only single requests, so a lasting fault was never masked again: 9 frames in 10 were missed. 823 seeds passed with that. A missed frame is now a symptom too, and a scripted test has the case. |
+| A third of the budget of requests, and paths that open only after two frames in a row | One sensor with an intermittent fault cost up to 6% of the frames (bug 1480). |
 | Late means longer than a typical round trip | That estimate grows with the queue, and so hides it. The shortest round trip since the boot doesn't. |
 | A congested lane announces nothing either | With two slow hosts it saved 2 packets, and missed 6,239 frames in place of 5,495. Announcements stop only above 10 ms. |
 | A congested channel sends no status request | By reading: a channel whose clock is ahead seems congested, and no peer would tell it. Such a request now costs 8 times the budget. |

@@ -5,8 +5,10 @@ use gerrow_record::{Frame, Topology};
 /// The interval of the lanes' periodic status, and the least for which one request masks a fault that lasts.
 pub const REDUNDANT_FRAMES: u64 = 16;
 
-/// Returns for how many frames one request masks a fault that lasts. The budget of requests is in inverse proportion, and
-/// on separate machines they cost the most.
+/// A fault that affects only some frames has symptoms this close together (bug 1480).
+const SYMPTOM_WINDOW_FRAMES: u64 = 4;
+
+/// Returns for how many frames one request masks a fault that lasts. On separate machines requests cost the most.
 pub fn get_masked_frames(topology: Topology) -> u64 {
     if topology.has_redundant_lanes() { 3 * REDUNDANT_FRAMES } else { REDUNDANT_FRAMES }
 }
@@ -18,9 +20,11 @@ pub struct Redundancy {
 
 impl Redundancy {
     /// On separate machines most symptoms come from a stall, and extra datagrams make the next one likelier. So with three
-    /// lanes a symptom covers only its own frame, unless it directly follows a covered one (journal/decisions/congestion.md).
+    /// lanes a symptom covers only its own frame, unless it follows a covered one within [`SYMPTOM_WINDOW_FRAMES`]
+    /// (journal/decisions/congestion.md).
     pub fn observe_symptom(&mut self, frame: Frame, topology: Topology) {
-        let is_lasting = frame == self.last_frame + 1 || !topology.has_redundant_lanes();
+        let is_repeated = self.last_frame < frame && frame <= self.last_frame + SYMPTOM_WINDOW_FRAMES;
+        let is_lasting = is_repeated || !topology.has_redundant_lanes();
         self.last_frame = self.last_frame.max(if is_lasting { frame + get_masked_frames(topology) } else { frame });
     }
 
@@ -55,6 +59,11 @@ mod tests {
 
     #[test]
     fn isolated_symptom_of_three_lanes_covers_only_its_frame() {
-        assert_eq!(list_symptoms(Topology::THREE_LANES, |number| [100, 102].contains(&number)), [100, 102]);
+        assert_eq!(list_symptoms(Topology::THREE_LANES, |number| [100, 105].contains(&number)), [100, 105]);
+    }
+
+    #[test]
+    fn intermittent_fault_of_three_lanes_is_masked_from_its_second_symptom() {
+        assert_eq!(list_symptoms(Topology::THREE_LANES, |number| number.is_multiple_of(4)), [100, 104, 156]);
     }
 }

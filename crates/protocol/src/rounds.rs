@@ -11,34 +11,30 @@ use gerrow_record::{FRAME_NS, Frame};
 
 use crate::config::MAX_HOP_DELAY_NS;
 use crate::context::Context;
-use crate::redundancy::get_masked_frames;
 
 const MAX_ROUND_INTERVAL_NS: i64 = FRAME_NS / 10;
-/// In requests. With the leak, this sustains three requests in each `interval_frames`.
+/// In requests. With the leak, this sustains one request in five frames.
 const BUCKET_CAPACITY: i64 = 48;
-/// Each `interval_frames` take this fraction of the level.
-const LEAK_DIVISOR: i64 = 16;
-/// The level of one request.
-const REQUEST_LEVEL: i64 = 256;
+/// Each frame takes this fraction of the level.
+const LEAK_DIVISOR: i64 = 256;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct LeakyBucket {
-    /// In requests times [`REQUEST_LEVEL`], at `frame`.
+    /// In requests times [`LEAK_DIVISOR`], at `frame`.
     level: i64,
     frame: Frame,
 }
 
 impl LeakyBucket {
-    const FULL_LEVEL: i64 = BUCKET_CAPACITY * REQUEST_LEVEL;
+    const FULL_LEVEL: i64 = BUCKET_CAPACITY * LEAK_DIVISOR;
 
-    fn compute_level(&self, frame: Frame, interval_frames: u64) -> i64 {
-        let drain_frames = LEAK_DIVISOR as u64 * interval_frames;
-        self.level - self.level * frame.0.abs_diff(self.frame.0).min(drain_frames) as i64 / drain_frames as i64
+    fn compute_level(&self, frame: Frame) -> i64 {
+        self.level - self.level * frame.0.abs_diff(self.frame.0).min(LEAK_DIVISOR as u64) as i64 / LEAK_DIVISOR
     }
 
     /// Adds `request_count` requests and returns true, if they fit.
-    pub fn admit_requests(&mut self, request_count: i64, frame: Frame, interval_frames: u64) -> bool {
-        let level = self.compute_level(frame, interval_frames) + request_count * REQUEST_LEVEL;
+    pub fn admit_requests(&mut self, request_count: i64, frame: Frame) -> bool {
+        let level = self.compute_level(frame) + request_count * LEAK_DIVISOR;
         if level <= Self::FULL_LEVEL {
             *self = Self { level, frame };
         }
@@ -68,8 +64,7 @@ impl<const HOP_COUNT: i64> RoundTimer<HOP_COUNT> {
 
     fn compute_hop_ns(&self, frame: Frame, context: &Context) -> i64 {
         let stated_ns = context.get_hop_delay_ns();
-        let level = self.bucket.compute_level(frame, get_masked_frames(context.get_topology()));
-        stated_ns + (MAX_HOP_DELAY_NS - stated_ns) * level / LeakyBucket::FULL_LEVEL
+        stated_ns + (MAX_HOP_DELAY_NS - stated_ns) * self.bucket.compute_level(frame) / LeakyBucket::FULL_LEVEL
     }
 
     /// A stage that runs late has waited for its core. If the earlier stages wait likewise, their datagrams are still to
@@ -98,7 +93,6 @@ impl<const HOP_COUNT: i64> RoundTimer<HOP_COUNT> {
         self.next_offset_ns = offset_ns + interval_ns.min(MAX_ROUND_INTERVAL_NS);
         (self.round, self.frame) = (self.get_round(frame).saturating_add(1), frame);
         context.wake_in_frame(frame, self.next_offset_ns);
-        !context.is_congested()
-            && self.bucket.admit_requests(request_count, frame, get_masked_frames(context.get_topology()))
+        !context.is_congested() && self.bucket.admit_requests(request_count, frame)
     }
 }

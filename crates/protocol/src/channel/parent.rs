@@ -13,7 +13,6 @@ use super::transfer::Transfer;
 use crate::context::Context;
 use crate::lane_view::LaneView;
 use crate::message::{Derivation, FrameRecord, Lock, Message, Sample, StateChunk, Status};
-use crate::redundancy::REDUNDANT_FRAMES;
 use crate::rounds::LeakyBucket;
 
 /// The delay after a failed transfer is below 2 to the power of this, in frames.
@@ -165,11 +164,7 @@ impl ParentTracker {
         };
         if is_in_doubt
             && self.last_request.replace(frame) != Some(frame)
-            && self.requests.admit_requests(
-                if context.is_congested() { CONGESTED_REQUEST_WEIGHT } else { 1 },
-                frame,
-                REDUNDANT_FRAMES,
-            )
+            && self.requests.admit_requests(if context.is_congested() { CONGESTED_REQUEST_WEIGHT } else { 1 }, frame)
         {
             context.send_message(context.get_topology().get_lanes().iter().copied(), &Message::StatusRequest);
         }
