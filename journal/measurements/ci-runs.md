@@ -17,6 +17,8 @@ So those now run one at a time after the other real-time tests, and so does each
 | 30927856 | idle | Complete in 2,141 s. Only `test_added_removed_and_reordered_hosts_move_only_what_they_must` failed: [955](../bugs/955-placement-read-before-an-exit.md). |
 | 4dc2dca1 | idle | Complete in 2,131 s. Only `statuses_build_no_queue_on_a_narrow_link` failed: [1300](../bugs/1300-jitter-allowance-hides-a-queue.md). |
 | 373cc69c | other tests and a simulation, on up to all cores during the builds and about half later | Passed in 2,371 s. |
+| 8fe79262 | idle | Passed in 2,197 s, and again in 2,139 s. |
+| 1259bcac, a trial merge of unfinished branches | a load average of 200 to 350 from other work | Complete in 3,317 s. The Python linter failed, and so did the new `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute`: an aircraft was suspended before it had flown. Both were fixed before the merge. |
 
 | Failure in ddf2f1c7 | Cause |
 |---|---|

@@ -139,7 +139,7 @@ An onboard machine computed for 8% of its time, was in the kernel for 29%, waite
 
 ## After: commit f7c6edb7
 
-The same job on 60 other machines, with the seeds 8101 to 8103. **These were three to four times as busy as those of the first table,** so compare only within this one. The later fix of [bug 1480](../bugs) gave some repairs back, and has not flown on separate machines.
+The same job on 60 other machines, with the seeds 8101 to 8103. **These were three to four times as busy as those of the first table,** so compare only within this one. The later fix of [bug 1480](../bugs/1480-intermittent-sensor-fault-exhausts-the-requests.md) gave some repairs back, and has the next section.
 
 | | The limit | b92710e | f7c6edb7 |
 |---|---|---|---|
@@ -178,13 +178,40 @@ Two sets of 24 onboard machines then flew for 15 s. A cell has the first set's r
 
 Two earlier runs of nearly that build at 16 a machine, on slower processors, missed 338,433 and 350,616, with one violation of P3.
 
+## The final code
+
+With the fix of bug 1480, on 60 further machines that were nearly as busy, and with the seeds 8201 to 8203. No promise was violated, and every command executed.
+
+| | The limit | b92710e | Final |
+|---|---|---|---|
+| Missed frames per million | 2,266; 629; 1,528 | 72,887; 82,488; 47,175 | 33,027; 16,352; 16,882 |
+| Frames in the safe state | | 11,994; 14,370; 4,253 | 1,813; 412; 889 |
+| A frame's median, ms | 5.1; 4.9; 5.1 | 7.1; 7.6; 7.4 | 7.3; 6.9; 6.5 |
+| A command's median, ms | | 79; 82; 66 | 79; 67; 60 |
+| Its p99, ms | | 1,059; 327; 287 | 236; 247; 172 |
+| Time slices for an aircraft-frame | 11 at least | 33.6; 34.6; 34.1 | 30.7; 29.5; 27.9 |
+| Packets for an aircraft-frame | 21; 20; 21 | 33; 34; 33 | 33; 32; 31 |
+| Stolen from an onboard machine in use, cores | 0.62; 0.58; 0.61 | 0.67; 0.71; 0.68 | 0.71; 0.63; 0.62 |
+
+| Phase of the second run | Half | 90% | Last, in the median frame | Long tail | The last is on the slowest tenth of the machines |
+|---|---|---|---|---|---|
+| sample | 0.1 | 1.4 | 17.5 | 16.1 | 45% |
+| vote | 3.5 | 7.6 | 19.4 | 11.8 | 45% |
+| delivery | 6.2 | 11.3 | 19.5 | 8.2 | 27% |
+| application | 7.0 | 12.9 | 19.8 | 6.9 | 27% |
+
+An onboard machine computed for 10% of its time, was in the kernel for 29%, did not wait for its disk, lost 16%, and was idle for 46%. Stolen time and the p99 of `sample` correlate at 0.87.
+
+With 16 aircraft a machine, on two sets of 24 that lost 0.6 to 0.7 cores, the limit missed 10,154 / 14,395 per million. The final code missed 176,316; 212,215 / 154,635; 257,497, with no violation.
+Three commands of the second run did not execute, and the p99 was 611; 800 / 316; 1,369 ms. 8fe79262 did not fly beside these runs, so **they don't show how much of the gain over b92710e is new**; only [the steps](#the-steps) do.
+
 ## The targets on separate machines
 
 | Target | Result | What stands in the way |
 |---|---|---|
-| 17 time slices, from 35 | **Missed.** 18 on quiet machines, from 27; 28 to 31 on busy ones, where b92710e takes 32 to 37. | A stage whose [trigger](../decisions/triggers.md) is late wakes for every datagram again. |
-| Missed frames within twice the limit | **Missed.** 14, 2.8 and 4.5 times. On quiet machines 8fe79262 was already level with it. | A missed frame costs more than a good one, and the limit has no such feedback: 29 to 31 packets for an aircraft-frame against 21. |
-| A quarter of b92710e's | **Missed.** 0.64, 0.35 and 2.0 times, and 0.63 in the sum. | The same. The limit itself was a tenth of b92710e's. |
+| 17 time slices, from 35 | **Missed.** 28 to 31 on busy machines, where b92710e takes 34. On quiet ones, 18 before the fix of bug 1480, from 27. | A stage whose [trigger](../decisions/triggers.md) is late wakes for every datagram again. |
+| Missed frames within twice the limit | **Missed.** 15, 26 and 11 times. On quiet machines 8fe79262 was already level with it. | Late input and missed frames cause further packets, and the limit has no such feedback: 31 to 33 for an aircraft-frame against 21. |
+| A quarter of b92710e's | **Missed.** 0.45, 0.20 and 0.36 times, and 0.33 in the sum. | The same. |
 | 16 aircraft a machine | **Missed.** No violation in four runs, but only one executed every command with a p99 under 500 ms. | A healthy frame has 24 packets, which leaves a machine's one tunnel thread a quarter of headroom or less. The statuses after a miss use that up. |
 
 The next step is a missed frame that needs no announcement: a channel would have to learn of the miss from the next frame's ordinary traffic. [Cutting the statuses alone](../decisions/congestion.md) gained too little.
