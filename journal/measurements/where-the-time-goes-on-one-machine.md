@@ -9,7 +9,7 @@ gerrow run scenarios/reference.toml --aircraft 1000 --scale-rates --duration-s 1
 ```
 
 The machine is an otherwise idle virtual machine with 32 cores (AMD EPYC), and the kernel's real-time throttling is at its default. The builds are release builds without LTO.
-A cell has three runs in order, which alternated with those of b92710e on the same seeds.
+A cell has three runs in order. Where b92710e is shown, its runs alternated with them on the same seeds.
 
 - The cores' shares are from `/proc/stat` over the measured interval.
 - The roles' times are from each thread's `schedstat`. Of the onboard processes, those of every seventh aircraft were read and scaled to the fleet; reading takes about 2 µs for an aircraft-frame.
@@ -89,3 +89,114 @@ So 8fe79262 took 2.9 times the limit, 1.7 to 1.8 times `udp-reference`, and 1.19
   So a core is overloaded for a second or more at a time. What starts such an episode was not measured; only 2% of the missed frames fell in a fault of their own aircraft.
 
 **So** this machine is busy, and each aircraft needs less to do. The 9.3 time slices are already those of the limit, so the gain must come from user code and from datagrams.
+
+## After: f7c6edb7
+
+**With default settings, 1,000 aircraft now miss 6 to 22% of their frames, where 8fe79262 missed 0.5 to 1%.** Larger fleets start, but the cores suspend aircraft while a quarter of their time is idle. No run had a violation.
+
+The runs were on three machines of the same kind. "The earlier build" is f7c6edb7 without its fix of a forging fault (bug 1450).
+
+### CPU for an aircraft-frame
+
+400 aircraft for 20 s, alternating, with the seeds 47401 to 47403. The host took at most 0.2% of the CPU time. **The target of 0.75 times b92710e's is missed:** the pairs give 1.00, 1.17 and 1.04.
+That would be 324 µs, which is about what `udp-reference` takes with no protocol.
+
+| | f7c6edb7 | b92710e |
+|---|---|---|
+| CPU for an aircraft-frame, µs | 452; 476; 451 | 451; 408; 432 |
+| Missed frames, of 400,000 | 0; 0; 0 | 0; 0; 0 |
+| Commands executed | all 520 | all 520 |
+| Frame p50, µs | 371; 394; 369 | 387; 338; 366 |
+| Uplink p50, ms | 17.0; 16.4; 16.4 | 17.3; 15.4; 15.1 |
+| Uplink p99, ms | 30.5; 31.5; 30.7 | 33.8; 30.1; 28.3 |
+
+### 1,000 aircraft
+
+These runs did not alternate with an older commit. The CPU time is divided by all frames, those of suspended aircraft too, so its fall is no gain.
+
+| | f7c6edb7, seeds 47301 to 47303 | The earlier build, seeds 47201 to 47203 |
+|---|---|---|
+| Stolen by the host, % | 0.1; 1.6; 0.3 | 10.2; 1.3; 1.5 |
+| Flying after, s | 6.3; 7.0; 6.7 | 9.6; 6.6; 7.2 |
+| CPU for an aircraft-frame, µs | 460; 439; 473 | 448; 446; 456 |
+| Missed frames, of 500,000 | 29,079; 110,237; 47,618 | 144,100; 116,520; 112,700 |
+| Frames in the safe state | 26,800; 105,263; 44,103 | 137,579; 111,605; 106,329 |
+| Commands executed | all 607 | 209 of 213; all 229; 189 of 190 |
+| Frame p50, µs | 401; 443; 426 | 625; 459; 469 |
+| Uplink p50, ms | 26; 32; 28 | 85; 32; 37 |
+| Uplink p99, ms | 400; 2,142; 1,713 | 4,334; 3,877; 2,664 |
+
+The limit, measured once beside the earlier build, was 197 µs (stages of 17.7 and 28.6 µs), and `udp-reference` took 328 µs. The next three tables are of f7c6edb7.
+
+| Phase, ms | Half | 90% | Last, in the median frame | Long tail |
+|---|---|---|---|---|
+| sample | 0.0; 0.1; 0.0 | 0.2; 0.8; 0.3 | 13.3; 15.5; 14.3 | 13.1; 14.7; 14.0 |
+| vote | 0.2; 0.2; 0.2 | 0.3; 1.2; 0.5 | 13.0; 15.6; 14.2 | 12.7; 14.4; 13.7 |
+| delivery | 0.3; 0.3; 0.3 | 0.5; 1.7; 0.8 | 13.0; 15.7; 14.4 | 12.5; 14.0; 13.6 |
+| application | 0.3; 0.4; 0.4 | 0.7; 1.7; 0.8 | 13.0; 15.7; 14.5 | 12.3; 14.0; 13.7 |
+
+| Computing (user space), % | Sending and switching (kernel) | Waiting for the disk | Stolen by the host | Idle |
+|---|---|---|---|---|
+| 30; 28; 30 | 42; 40; 44 | 0.7; 0.4; 0.6 | 0.1; 1.6; 0.3 | 27; 30; 25 |
+
+| Role, median | CPU, µs | Time slices | µs in the run queue for each |
+|---|---|---|---|
+| channels | 177 | 3.06 | 353 |
+| sensors | 119 | 2.74 | 607 |
+| controllers | 54 | 1.10 | 357 |
+| lane | 44 | 0.98 | 419 |
+| gateway | 14 | 0.10 | 139 |
+| airframes | 11 | 0.04 | 81 |
+| discrete actuators | 10 | 0.20 | 1,054 |
+| relays | 9 | 0.06 | 8 |
+| promoter | 5 | 0.03 | 3 |
+| recorder | 3 | 0.01 | 235 |
+
+**Why the last were last.** The tail is still complete at `sample`. The missed frames are now in every eighth of the fleet, and over 92% of them are in the safe state. Each of the 28 cores with aircraft was at least 16% idle.
+Two settings separate the causes. Each cell has the missed frames and the uplink p99, and every command executed.
+
+| Setting | Seed 47301 | Seed 47302 |
+|---|---|---|
+| default: suspension, and four cores without aircraft | 29,079; 400 ms | 110,237; 2,142 ms (another machine, with 1.6% stolen) |
+| `GERROW_CORES=32`: suspension only | 14,740; 173 ms | 447; 74 ms |
+| `GERROW_SHEDDING=false`: neither | 2,277; 258 ms | 146; 96 ms |
+
+So at this size both cost frames: suspension 3 to 6 times as many, and the four cores at least twice as many again, since they raise each other core's aircraft from 31 to 36. Without both, a frame took 524 and 495 µs.
+
+**Larger fleets start.** 1,280 aircraft were flying after 9.9 s in one run of the earlier build, with 7% stolen. They missed 44% of the frames, and 13 of 297 commands ended as `unknown`.
+1,780 start too (below). 1,833 are refused, since they need more threads than this machine's `kernel.pid_max` of 32,768.
+
+### Saturation
+
+`benchmarks/measure_overload.py one-host target/release/gerrow --duration-s 10 --option=--set=uplinks.ttl_ms=3000`, with the seeds 47411 to 47413. One calibration gave a capacity of 1,313 aircraft.
+Because of `kernel.pid_max`, the higher demand is 1.36 in place of 1.4. The host took 0.2 to 0.3% of the CPU time, and 1.5% with the second seed.
+
+| | 0.9: 1,182 aircraft | 1.36: 1,780 aircraft | Target | Met |
+|---|---|---|---|---|
+| Violations | none | none | none | yes |
+| Commands executed, of aircraft that were never suspended | all 146; 125; 91 | all 120; 92; 97 | all | yes |
+| Their p50, ms | 35; 36; 34 | 36; 75; 40 | | |
+| Their p99, ms | 712; 340; 500 | 350; 300; 538 | 250 | no |
+| Missed frames, % | 38.7; 37.9; 46.0 | 65.9; 69.5; 61.7 | under 1 at 0.9 | no |
+| Aircraft that missed under 1%, % | 37; 40; 29 | 22; 12; 18 | 50 at 1.4 | no |
+| Aircraft ever suspended, % | 56; 52; 61 | 77; 87; 81 | | |
+| Cores busy, % | 70; 69; 69 | 68; 68; 73 | | |
+
+One run of the earlier build at 0.9 missed 35.3%, with a p99 of 351 ms. With about 100 commands, a p99 is the slowest or the second slowest.
+
+**What stands in the way.** The capacity counts all 32 cores, but the aircraft have 28, so a demand of 0.9 already about fills those. That explains a few percent, not 38: the cores suspend far more aircraft than the excess, and stay 30% idle. Why they do was not found.
+
+### The gateway
+
+`benchmarks/gateway_scale.py target/release 4000 idle burst queues consoles sustained overload failover --duration-s 5`. The host took under 0.1%. The aircraft executed exactly the acknowledged commands in every run.
+
+| Case | The earlier build | f7c6edb7, one run |
+|---|---|---|
+| Idle leader, cores; **the target of 0.5 is missed** | 0.80; 0.83; 0.83 | 0.77 |
+| Sustained, commands a second | 4,190; 4,677; 3,788 | 4,681 |
+| The same with 16,200 offered | 3,709; 4,057; 3,558 | 3,918 |
+| One command for each aircraft, s | 1.12; 1.09; 1.06 | 0.94 |
+| 60 commands for each of 64 aircraft, s | 1.31; 1.29; 1.34 | 1.27 |
+| p99 at 83 a second with 50 consoles, ms | 32; 30; 32 | 30 |
+| To those consoles, MB/s | 0.93; 0.95; 0.95 | 0.95 |
+| p99 when the leader dies at 1,000 a second, s | 1.04; 0.94; 1.04 | 1.12 |
