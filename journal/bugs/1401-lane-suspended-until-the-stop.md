@@ -8,3 +8,5 @@
 Those frames still count as missed at the surface.
 
 **Test.** `p4_lane_must_mark_the_frames_of_a_suspension_unless_that_lasts_until_the_stop`, and the overloaded core of `test_dense_host.py`.
+
+**Open (bug 1403).** That also excuses the lane's unmarked frames between its last outcome and the suspension. Only those from the suspension on should be.
