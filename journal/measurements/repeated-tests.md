@@ -94,3 +94,24 @@ Five missed frames enter the safe state, so the last five tests can fail after a
 
 The last failure repeats with a pause of the onboard host of 180 ms, and not with 40 or 70 ms. If a setpoint is submitted during that pause while the device's disk is stalled, it and the later ones execute only once the disk works again.
 Those whose time to live has ended by then are `refused`. By reading, the setpoint's invalidation for the old epoch waits for that disk. It takes two faults, and no answer was wrong.
+
+## A third series, during the speed work
+
+It ran on the merged branches of the work after 8fe79262, before and after they landed, mostly on 8 cores beside a load average of 100 to 500. Nothing was injected.
+
+| Suite | Runs | Failed |
+|---|---|---|
+| system-tests/ without promise_check/, `quiet_cores` and `saturating` | 3 times 350 tests; selections of 69, 25 and 150 on later commits, the last with a part of promise_check/ | 0 |
+| promise_check/ | 3 times 156 | 1 |
+| The `saturating` tests | 24 times 6 | 2 |
+| integrations/ | 2 times 90, and the 137 browser tests once | 0 |
+| `cargo test --workspace` | once whole, and once in part | 1 |
+| The examples' verify.sh | once, on f7c6edb7 | 0 |
+| The seeds 0 to 2099 | once, with the fix of bug 1480 | 0 |
+
+| Test | Failed | Cause |
+|---|---|---|
+| `hold_safe_output` in promise_check/test_recorded_flight.py | 1 of 3 | A race in the test. Fixed: [1460](../bugs/1460-jitter-hides-a-held-safe-output.md). |
+| `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute` | 1 of 2, and a full CI run | An aircraft was suspended after only one of its lanes had applied an output. Fixed before it landed; not seen in 22 later runs. |
+| The same test | 1 of 8 | It sent a request before the gateway listened. It now waits. |
+| `p1_vote_whose_tag_only_one_lane_accepts_costs_no_frame` | 1 of 2 | Not traced. It failed on an early state of the triggers, and passed after the test was changed to delay each controller's second valid vote. |
