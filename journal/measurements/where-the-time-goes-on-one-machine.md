@@ -92,7 +92,8 @@ So 8fe79262 took 2.9 times the limit, 1.7 to 1.8 times `udp-reference`, and 1.19
 
 ## After: f7c6edb7
 
-**With default settings, 1,000 aircraft now miss 6 to 22% of their frames, where 8fe79262 missed 0.5 to 1%.** Larger fleets start, but the cores suspend aircraft while a quarter of their time is idle. No run had a violation.
+**With default settings, 1,000 aircraft missed 6 to 22% of their frames, where 8fe79262 missed 0.5 to 1%.** Larger fleets start, but the cores suspend aircraft while a quarter of their time is idle. No run had a violation.
+That is bug 1402, and the [last section](#after-the-fix-of-bug-1402-38e05e0f) has the runs with its fix.
 
 The runs were on three machines of the same kind. "The earlier build" is f7c6edb7 without its fix of a forging fault (bug 1450).
 
@@ -200,3 +201,33 @@ One run of the earlier build at 0.9 missed 35.3%, with a p99 of 351 ms. With abo
 | p99 at 83 a second with 50 consoles, ms | 32; 30; 32 | 30 |
 | To those consoles, MB/s | 0.93; 0.95; 0.95 | 0.95 |
 | p99 when the leader dies at 1,000 a second, s | 1.04; 0.94; 1.04 | 1.12 |
+
+## After the fix of bug 1402: 38e05e0f
+
+The fix leaves cores without aircraft only in a denser fleet, and tolerates a longer saturation. The regression at 1,000 aircraft is gone within the spread of these runs, which alternated. The phases and roles were not measured again.
+
+| 1,000 aircraft for 10 s, seeds 47501 to 47503 | 38e05e0f | 8fe79262 |
+|---|---|---|
+| Stolen by the host, % | 0.6; 0.1; 0.0 | 1.0; 0.1; 0.1 |
+| Flying after, s | 8.2; 6.6; 7.1 | 32 aircraft not flying after 60 s; 9.2; 8.2 |
+| CPU for an aircraft-frame, µs | 533; 521; 519 | none; 538; 543 |
+| Missed frames, of 500,000 | 9,936; 4,055; 2,537 | none measured; 4,313; 5,261 |
+| Frames in the safe state | 8,091; 2,705; 1,830 | none measured; 2,053; 2,536 |
+| Violations | none | none |
+| Commands executed | all 609 | all 403 |
+| Frame p50, µs | 456; 438; 434 | none; 444; 447 |
+| Uplink p50, ms | 60; 54; 46 | none; 60; 59 |
+| Uplink p99, ms | 272; 392; 291 | none; 383; 407 |
+
+**The saturation target is still missed.** This is one run, with the seed 47511, the earlier capacity of 1,313, and under 0.1% stolen. A second was stopped after 35 s for lack of time.
+At 520 µs a frame this machine's capacity was about 1,230, so the demands were nearer 0.96 and 1.45.
+
+| | 1,182 aircraft | 1,780 aircraft |
+|---|---|---|
+| Violations | none | none |
+| Commands executed, of aircraft that were never suspended | all 164 | all 117 |
+| Their p50 and p99, ms | 69 and 379 | 41 and 557 |
+| Missed frames, % | 18.7 | 59.8 |
+| Aircraft that missed under 1%, % | 48 | 21 |
+| Aircraft ever suspended, % | 40 | 76 |
+| Cores busy, % | 87 | 73 |
