@@ -20,7 +20,7 @@ const BUDGET_NS: i64 = 2_000_000;
 /// Work also looks long after a preemption, a pause or a stall of the machine. It then gets this long to end.
 const GRACE_NS: i64 = 500_000;
 /// Below every frame and above other programs, so that work which is merely long still ends soon.
-const OVERRUN_PRIORITY: i32 = 2;
+pub const OVERRUN_PRIORITY: i32 = 2;
 
 static RING: OnceLock<Ring> = OnceLock::new();
 static LIMITER: OnceLock<Limiter> = OnceLock::new();
@@ -86,8 +86,13 @@ pub(crate) fn handle_timer() {
             limiter.overrun_ns.store(now_ns, Relaxed);
             limiter.grace_timer.set_delay(GRACE_NS);
         }
+        overrun_ns if now_ns - overrun_ns < FRAME_NS => {
+            // The CPU timer needs a tick that hits this thread, and a busy core's frames can cover every tick.
+            limiter.grace_timer.set_delay(overrun_ns + FRAME_NS - now_ns);
+            let _ = set_scheduling_priority(Some(OVERRUN_PRIORITY));
+        }
         // After a frame it loses real-time priority, which would starve the supervisor and trigger the kernel's
         // real-time throttling.
-        overrun_ns => _ = set_scheduling_priority((now_ns - overrun_ns < FRAME_NS).then_some(OVERRUN_PRIORITY)),
+        _ => _ = set_scheduling_priority(None),
     }
 }

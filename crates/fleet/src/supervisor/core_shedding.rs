@@ -24,6 +24,7 @@ use gerrow_record::{FRAME_NS, ProcessSet};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{enter_frame_scheduling, read_cpu_time_ns};
 use gerrow_runtime::recorder::Ring;
+use gerrow_runtime::watchdog::OVERRUN_PRIORITY;
 use rustix::process::Signal;
 
 use super::promotion::{ScheduledAircraft, SharedPid};
@@ -33,7 +34,7 @@ const MIN_AIRCRAFT_COUNT: usize = 4;
 /// A lane's first outputs may come too late to move the surface.
 const MIN_FLOWN_FRAME_COUNT: u64 = 5;
 /// Above a process that the watchdog has lowered.
-const PROBE_PRIORITY: i32 = 3;
+const PROBE_PRIORITY: i32 = OVERRUN_PRIORITY + 1;
 /// The consecutive saturated cycles before each suspension. The first takes twice as many, since a backlog follows a stall.
 const SATURATED_CYCLE_COUNT: u32 = 4;
 /// Those before the first suspension on a core whose frames are not known to exceed it. A cold start, a slow
@@ -436,6 +437,21 @@ mod tests {
         assert_eq!([(); 7].map(|()| count_delay_intervals(&mut policy)), [0, 1, 2, 4, 8, 16, 16]);
         run_intervals(&mut policy, &[0.9; 32]);
         assert_eq!(count_delay_intervals(&mut policy), 0);
+    }
+
+    /// Bug 1491.
+    #[test]
+    fn loop_that_the_watchdog_has_lowered_is_no_saturation() {
+        let core = *gerrow_runtime::process::list_allowed_cores().unwrap().last().unwrap();
+        let probe = IdleProbe::start_thread(core).unwrap();
+        let run_loop = move || {
+            enter_frame_scheduling(Some(core), Some(OVERRUN_PRIORITY));
+            let start = std::time::Instant::now();
+            // The first poll only wakes the probe.
+            let polls = std::iter::repeat_with(|| probe.poll_saturation()).skip(1);
+            polls.take_while(|_| start.elapsed() < Duration::from_millis(500)).any(|is_saturated| !is_saturated)
+        };
+        assert!(thread::spawn(run_loop).join().unwrap(), "the probe did not run during the loop");
     }
 
     #[test]
