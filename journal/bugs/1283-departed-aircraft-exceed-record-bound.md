@@ -6,3 +6,5 @@
 
 **Not fixed.** Treating them like those of an earlier record would delete them first, although they can be the newest: an aircraft leaves a slow host right after an incident.
 At a start they also can't be told from those of an aircraft that has yet to write, and the archive copies a series' last segment only at an orderly stop. The bound would have to delete by age across all series.
+
+**Test.** `record_of_a_departed_aircraft_counts_toward_the_bound`, an expected failure.

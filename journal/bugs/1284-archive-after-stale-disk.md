@@ -8,8 +8,8 @@
 
 The first version took the zeros that a power loss leaves for other contents, and split the archive; an independent test found that. They now count as equal.
 
-**Left.** `archive-name` is not synced, so a power loss in its first 30 s also gives the record a new directory.
+`archive-name` was not synced, so a power loss in its first 30 s also gave the record a new directory. It is now synced before its first use.
 
 **Cost.** Two small reads for each segment at a start. After a stale disk, what the host still has is archived twice.
 
-**Test.** `record_on_a_stale_disk_is_archived_in_a_new_directory`.
+**Test.** `record_on_a_stale_disk_is_archived_in_a_new_directory`, and `test_power_cut_after_the_first_archiving_keeps_one_directory`.

@@ -10,3 +10,5 @@ Those frames still count as missed at the surface.
 **Test.** `p4_lane_must_mark_the_frames_of_a_suspension_unless_that_lasts_until_the_stop`, and the overloaded core of `test_dense_host.py`.
 
 **Open (bug 1403).** That also excuses the lane's unmarked frames between its last outcome and the suspension. Only those from the suspension on should be.
+A version that demanded outcomes up to the suspension's start was written and withdrawn, by reading: a lane is suspended because its core is overloaded, a starved lane records its stall only when it next runs, and this one never does.
+The record can't tell that from a lane that omits its marks, so the exact rule gives false violations. `p4_lane_must_mark_the_frames_before_its_last_suspension` is the expected failure.

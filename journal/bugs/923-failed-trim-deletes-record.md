@@ -10,4 +10,4 @@
 
 **Left on purpose.** Each remaining case is a choice between old history and free space. To wait for a successful pass would let a broken archive fill the disk, and a copy in place of a hole needs the space that is lacking.
 
-**Test.** `failed_trim_keeps_the_segment_and_is_retried`.
+**Test.** `failed_trim_keeps_the_segment_and_is_retried`. `lower_bound_deletes_no_segment_after_a_failed_pass` is the expected failure.

@@ -10,7 +10,7 @@ from operator import methodcaller
 
 import pytest
 
-from launcher import CreateFleet, Fleet, Topology, repeat_in_background
+from launcher import CreateFleet, Fleet, Topology, repeat_in_background, wait_until
 from launcher.network import drop_packets
 
 CLOCK_OFFSETS_MS = [0, 0, 40, -40, 700, -700, 5000, -60_000, 3_600_000, -3_600_000]
@@ -91,3 +91,18 @@ def test_restarts_on_other_wall_clocks_violate_nothing(start_fleet: CreateFleet)
             fleet.wait_until_healthy()
     time.sleep(3)
     assert list_violations(fleet) == []
+
+
+def test_power_cut_after_the_first_archiving_keeps_one_directory(create_fleet: CreateFleet) -> None:
+    """Bug 1284."""
+    fleet = create_fleet(Topology(disk_size_mib=128))
+    machine, archive_directory = fleet.machines[0], fleet.root / "archive"
+    machine.arguments += ["--archive-directory", str(archive_directory)]
+    machine.start()
+    fleet.wait_until_healthy()
+    wait_until(lambda: any(archive_directory.glob("host-*")), "the archive has the record's directory")
+    machine.cut_power()
+    machine.start()
+    fleet.wait_until_healthy()
+    machine.stop()
+    assert len(list(archive_directory.iterdir())) == 1

@@ -146,7 +146,11 @@ impl RecordMirror {
             _ => {
                 let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
                 let name = format!("{}{unix_us}", self.name_prefix);
-                fs::write(&path, &name).map_err(RecordError::from_io(&path))?;
+                // After a power loss without the name, the record would get a second directory.
+                fs::write(&path, &name)
+                    .and_then(|()| File::open(&path)?.sync_all())
+                    .and_then(|()| File::open(get_record_directory(source))?.sync_all())
+                    .map_err(RecordError::from_io(&path))?;
                 name
             }
         };

@@ -57,6 +57,8 @@ struct ExpiryConditions {
     archive_pass_count: Option<u64>,
     /// The archive may lack every segment of the earlier sessions. A stalled one is awaited for five eighths of the bound.
     awaits_first_pass: bool,
+    /// Whether the first pass is awaited, and this run has written less than it leaves free. A full disk blocks commands.
+    has_spare_space: bool,
     /// Whether the bound is the share of `max_bytes`, and not a lower one from the free space.
     is_bound_configured: bool,
     is_disk_full: bool,
@@ -217,7 +219,14 @@ impl RecordWriter {
         let sum_written_bytes = || self.series.values().map(|series| series.written_bytes).sum::<u64>();
         let awaits_first_pass = archive_pass_count == Some(0)
             && sum_written_bytes() < self.max_bytes / SEGMENTS_PER_SERIES * MIN_KEPT_SEGMENTS;
-        ExpiryConditions { archive_pass_count, awaits_first_pass, is_bound_configured: true, is_disk_full: false }
+        let has_spare_space = awaits_first_pass && self.volume.is_some_and(|own| sum_written_bytes() < own.free_bytes);
+        ExpiryConditions {
+            archive_pass_count,
+            awaits_first_pass,
+            has_spare_space,
+            is_bound_configured: true,
+            is_disk_full: false,
+        }
     }
 
     /// Returns the aircraft for which entries have been appended.
@@ -307,7 +316,8 @@ impl Segment {
     /// `segment_bytes`. Returns how much `size_bytes` has fallen, or `None` if the trim has failed or waits for the archive.
     /// That lasts at most until the later segments hold five eighths of the bound.
     fn expire_bytes(&mut self, excess_bytes: u64, segment_bytes: u64, conditions: ExpiryConditions) -> Option<u64> {
-        if conditions.awaits_first_pass && conditions.is_bound_configured && !conditions.is_disk_full {
+        let can_wait = (conditions.is_bound_configured || conditions.has_spare_space) && !conditions.is_disk_full;
+        if conditions.awaits_first_pass && can_wait {
             return None;
         }
         if self.size_bytes > excess_bytes + segment_bytes + segment_bytes / 8 + 2 * PAGE_BYTES {

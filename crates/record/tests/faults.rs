@@ -413,6 +413,70 @@ fn lower_bound_deletes_no_segment_before_the_first_pass_unless_the_archive_stall
     }
 }
 
+/// Bug 1282.
+#[test]
+fn bound_from_the_free_space_awaits_the_first_pass_until_half_of_that_space_is_used() {
+    for is_stalled in [false, true] {
+        let directory = tempdir().unwrap();
+        let (mirror, pass_count) = (create_mirror(directory.path()), Arc::new(AtomicU64::new(0)));
+        (0..12).for_each(|index| write_run(directory.path(), index * 5000..(index + 1) * 5000, UNBOUNDED_BYTES));
+        let mut run = Run::start_writer(directory.path(), create_manifest(), UNBOUNDED_BYTES);
+        run.writer = RecordWriter::open_directory(directory.path(), 16, UNBOUNDED_BYTES).unwrap();
+        run.writer.set_archive_pass_count(pass_count.clone());
+        run.writer.set_volume(Some(Volume { free_bytes: 50_000, is_shared: true }));
+        run.write_samples(60_000..60_100);
+        if is_stalled {
+            run.write_samples(60_100..63_000);
+        } else {
+            mirror.copy_segments(false).unwrap();
+            assert_eq!(read_archived_samples(&mirror).0.len(), 60_000);
+            pass_count.fetch_add(1, Ordering::Release);
+            run.write_samples(60_100..60_110);
+        }
+        assert!(!get_segment_path(directory.path(), 0).exists(), "is_stalled {is_stalled}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 923")]
+fn lower_bound_deletes_no_segment_after_a_failed_pass() {
+    let directory = tempdir().unwrap();
+    let (mirror, pass_count) = (create_mirror(directory.path()), Arc::new(AtomicU64::new(0)));
+    [0..5000, 5000..10_000].into_iter().for_each(|frames| write_run(directory.path(), frames, UNBOUNDED_BYTES));
+    let mut run = Run::start_writer(directory.path(), create_manifest(), 100_000);
+    run.writer.set_archive_pass_count(pass_count.clone());
+    fs::write(&mirror.archive_directory, "").unwrap();
+    mirror.copy_segments(false).unwrap_err();
+    pass_count.fetch_add(1, Ordering::Release);
+    run.write_samples(10_000..10_100);
+    fs::remove_file(&mirror.archive_directory).unwrap();
+    mirror.copy_segments(false).unwrap();
+    assert_eq!(read_archived_samples(&mirror).0.len(), 10_000, "bug 923: the archive lacks frames");
+}
+
+#[test]
+#[should_panic(expected = "bug 1283")]
+fn record_of_a_departed_aircraft_counts_toward_the_bound() {
+    const MAX_BYTES: u64 = 100_000;
+    let directory = tempdir().unwrap();
+    write_run(directory.path(), 0..5000, MAX_BYTES);
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, MAX_BYTES).unwrap();
+    for time_ns in 0..5000 {
+        writer.append_event(
+            1,
+            &TimedEvent { process: Process::SURFACES, time_ns, event: Event::Stall { duration_us: 1 } },
+        );
+        writer.write_block(1, time_ns);
+    }
+    let paths = [0, 1].map(|aircraft| {
+        get_segment_path(directory.path(), 0).parent().unwrap().with_file_name(format!("aircraft-{aircraft}"))
+    });
+    let sum_bytes =
+        |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum::<u64>();
+    let size_bytes = paths.map(sum_bytes).iter().sum::<u64>();
+    assert!(size_bytes <= MAX_BYTES, "bug 1283: the record has {size_bytes} bytes");
+}
+
 #[test]
 fn record_on_a_stale_disk_is_archived_in_a_new_directory() {
     // At the comparison, the source has no, a shorter or a longer segment with the lost one's number.

@@ -243,6 +243,18 @@ fn p4_lane_must_mark_the_frames_of_a_suspension_unless_that_lasts_until_the_stop
 }
 
 #[test]
+#[should_panic(expected = "bug 1403")]
+fn p4_lane_must_mark_the_frames_before_its_last_suspension() {
+    let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+    let subject = Process::LANES[2];
+    flight.remove_events(&[subject, Process::DEVICES[2]], 1200..FRAMES.end + 100);
+    flight.add_event(Process::RUNNER, FRAMES.end - 10, 0, Event::Suspended { subject, phase: FaultPhase::Start });
+    let violations = flight.check_events().violations;
+    let is_reported = violations.iter().any(|found| found.detail.contains("nor marked missed by lane:2"));
+    assert!(is_reported, "bug 1403: {violations:?}");
+}
+
+#[test]
 fn p5_suspension_ends_with_its_host() {
     let mut flight = create_service_flight();
     for &subject in &Process::CHANNELS[..2] {
