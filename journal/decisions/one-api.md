@@ -29,6 +29,6 @@ One ID can still be accepted by two gateways (bug 140). A check of the others be
 ## Exact rules and limits
 
 - **An unreachable gateway.** A list or a page omits its part, and names it in `unreachable_gateways`. The stream has the event `gateway_unreachable`, and continues that gateway's part when it returns. A request that needs it gets 503, and so does a look-up of an ID that the others lack.
-- **Cursors.** `next` and the stream's IDs are text, with a position in each gateway. A stream that starts while a gateway is unreachable replays that part when it returns (bug 985).
+- **Cursors.** `next` and the stream's IDs are text, with a position in each gateway. `next` also has each aircraft's owner at the first page ([bug 1263](../bugs/1263-merged-history-omits-transferred-rows.md)). A stream that starts while a gateway is unreachable replays that part when it returns (bug 985).
 - **Not merged.** `/metrics`, `replica_states` and MAVLink concern one gateway. Key files of version 1 permit no forwarding.
 - Requests travel on the replicas' authenticated, unencrypted TCP connections, with the token's hash and never the token.

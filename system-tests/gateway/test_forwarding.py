@@ -1,11 +1,13 @@
 """Any replica answers for the whole fleet, and names the gateways that it cannot reach."""
 
 import contextlib
+import functools
 import http.client
 import json
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from launcher import CreateFleet, Topology, wait_until
 from launcher.api import Api
@@ -199,3 +201,30 @@ def test_forwarded_request_that_is_withdrawn_while_held_is_not_stored(start_flee
         response = connection.getresponse()
         assert response.status == 503
         assert "closed" in json.load(response)["error"]
+
+
+def test_replay_over_a_narrow_link_delays_no_forwarded_fuel_cut(start_fleet: CreateFleet) -> None:
+    """Bug 1275. A cut took over 3 s or got 503."""
+    fleet = start_fleet(Topology(aircraft_count=12, onboard_count=1, ground_count=2, gateway_count=2, is_routed=True))
+    first, second = fleet.replicas
+    expired = {"action": "release-cargo", "issued_at_ms": 1000}
+
+    def store_commands(aircraft: int) -> bool:
+        commands = [expired | {"id": f"old-{aircraft}-{index}", "aircraft": aircraft} for index in range(500)]
+        reply = second.api.send_request("POST", "/v1/commands", {"commands": commands}, 30)
+        return reply.status == 200 and all(result["status"] == 200 for result in reply.body["results"])
+
+    for aircraft in range(7, 12):
+        wait_until(functools.partial(store_commands, aircraft), "gateway 1 has 500 more commands")
+    with delay_packets([first], [second], 0.02, rate_kbit_s=1000), ThreadPoolExecutor() as executor:
+        wait_until(lambda: list_numbers(first.api) == list(range(12)), "the gateways are connected")
+        with open_stream(first.api, "0") as stream:
+            replay = executor.submit(read_until, stream, lambda event: event["event"] == "ready")
+            results = []
+            while not replay.done():
+                start_s = time.monotonic()
+                reply = first.api.post_command(f"cut-{len(results)}", "cut-fuel-valve", aircraft=6)
+                results.append((reply.status, round(time.monotonic() - start_s, 2)))
+                time.sleep(0.2)
+            replay.result()
+    assert all(status == 200 and duration_s < 2 for status, duration_s in results), results

@@ -1,4 +1,4 @@
-"""Open bugs of the lists that a replica merges from several gateways."""
+"""The lists that a replica merges from several gateways."""
 
 import contextlib
 import http.client
@@ -6,24 +6,25 @@ import json
 
 import pytest
 
-from launcher import HTTP_PORT, CreateFleet, Topology, require_setup
+from launcher import HTTP_PORT, CreateFleet, Topology, require_setup, wait_until
 from launcher.changes import add_administrator, run_change
 
 TOPOLOGY = Topology(aircraft_count=4, onboard_count=1, ground_count=2, gateway_count=2, has_tokens=True)
 
 
-@pytest.mark.open_bug(993)
-@pytest.mark.intermittent
-def test_transfer_between_two_pages_repeats_no_command(start_fleet: CreateFleet) -> None:
+@pytest.mark.parametrize("aircraft_order", [[0, 3] * 6, [0] * 10, [3] * 2 + [0] * 10])
+def test_transfer_between_two_pages_repeats_and_omits_no_command(start_fleet: CreateFleet, aircraft_order) -> None:
+    """Bugs 993 and 1263."""
     fleet = start_fleet(TOPOLOGY)
     add_administrator(fleet)
     ids = []
-    for index, aircraft in enumerate([0, 3] * 6):
+    for index, aircraft in enumerate(aircraft_order):
         ids.append(f"turn-{index}")
         reply = fleet.api.retry_command(ids[-1], "set-heading", aircraft=aircraft, value=index)
         require_setup(reply.status == 200, f"{ids[-1]} has the status {reply.status}")
     page = fleet.api.get_json("/v1/commands?limit=4")
     run_change(fleet, "transfer", "0", "--to-gateway=1")
+    wait_until(lambda: 0 in fleet.api.get_json("/v1/gateway")["other_gateways"][0]["active_aircraft"], "it has moved")
     rows = page["commands"] + fleet.api.list_commands(limit=4, before=page["next"])
     assert [row["id"] for row in rows] == ids[::-1]
 

@@ -22,7 +22,7 @@ function parseFilters(parameters, filters) {
     validateValue?.(getText(name));
     query[name] = validateValue ? getText(name) : getRawText(name);
   }
-  if (!/^(\d{0,18}|end)(,(\d{0,18}|end))*$/.test(getText("before")))
+  if (!/^(\d{0,18}|((\d{0,18}|end),){2,}[0-9a-f]+)$/.test(getText("before")))
     throw new InputError(`"${getText("before")}" is not a page position`);
   if (getText("before")) query.before = getText("before");
   if (getText("aircraft")) query.aircraft = getText("aircraft");

@@ -5,6 +5,7 @@
 
 mod batch;
 mod commands;
+mod cursor;
 mod lists;
 mod pages;
 mod peer;

@@ -1,7 +1,4 @@
 //! Pages of all gateways' commands or events, newest first.
-//!
-//! A merged cursor has one element for each gateway, separated by commas: that gateway's own cursor, nothing for its first
-//! page, or `end`.
 
 use std::cmp::Reverse;
 
@@ -12,10 +9,9 @@ use gerrow_api::{AircraftEvent, ApiError};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::cursor::{END_POSITION, MergedCursor};
 use super::{BufferedRequest, Forwarder};
 use crate::handle::{DEFAULT_HISTORY_ROWS, MAX_PAGE_ROWS};
-
-const END_CURSOR: &str = "end";
 
 pub struct PageKind {
     items_key: &'static str,
@@ -56,13 +52,25 @@ impl PageKind {
 }
 
 impl Forwarder {
+    /// The owners must be current, and precede the first page, so that each has every earlier row.
+    async fn create_cursor(&self) -> Result<MergedCursor, ApiError> {
+        let peers = || self.peers.iter().flatten();
+        // The page's request reports an unreachable gateway.
+        let (roster, _) =
+            tokio::join!(self.gateway.fetch_current_roster(), join_all(peers().map(|peer| peer.refresh_aircraft())));
+        let (roster, own_aircraft) = (roster?, self.gateway.list_owned_aircraft());
+        let last_aircraft = peers().filter_map(|peer| peer.find_last_aircraft()).chain(own_aircraft).max();
+        let owners = (0..=last_aircraft.unwrap_or(0)).map(|aircraft| self.find_history_owner(&roster, aircraft));
+        Ok(MergedCursor { positions: vec![String::new(); self.peers.len()], owners: owners.collect() })
+    }
+
     pub(super) async fn merge_pages(&self, request: BufferedRequest, kind: &PageKind) -> Result<Response, ApiError> {
-        let before = request.find_parameter("before").unwrap_or_else(|| ",".repeat(self.peers.len() - 1));
-        let mut cursors = Vec::from_iter(before.split(',').map(String::from));
-        let is_valid = |cursor: &String| cursor.is_empty() || cursor == END_CURSOR || cursor.parse::<u64>().is_ok();
-        if cursors.len() != self.peers.len() || !cursors.iter().all(is_valid) {
-            return Err(ApiError::Invalid(format!("before is {before:?}; expected the `next` of the previous page")));
-        }
+        let MergedCursor { positions: mut cursors, mut owners } = match request.find_parameter("before") {
+            Some(before) => MergedCursor::parse_text(&before, self.peers.len()).ok_or_else(|| {
+                ApiError::Invalid(format!("before is {before:?}; expected the `next` of the previous page"))
+            })?,
+            None => self.create_cursor().await?,
+        };
         let limit = request.find_parameter("limit").map_or(Ok(kind.default_limit), |text| text.parse());
         let limit = limit.map_err(|error| ApiError::Invalid(format!("limit: {error}")))? as usize;
         let fetch_pages =
@@ -76,7 +84,7 @@ impl Forwarder {
                 }))
             };
         let (mut pages, mut unreachable_gateways) = (vec![Value::Null; cursors.len()], Vec::new());
-        let mut limits = Vec::from_iter(cursors.iter().map(|cursor| (cursor != END_CURSOR).then_some(limit)));
+        let mut limits = Vec::from_iter(cursors.iter().map(|cursor| (cursor != END_POSITION).then_some(limit)));
         let mut item_counts = Vec::new();
         // Only a gateway knows the cursor within its page, so the second round fetches exactly the items that are used.
         for _ in 0..2 {
@@ -104,23 +112,24 @@ impl Forwarder {
             if count == 0 && !kind.get_items(page).is_empty() {
                 page[kind.items_key] = json!([]);
             } else {
-                *cursor = page["next"].as_u64().map_or(END_CURSOR.into(), |next| next.to_string());
+                *cursor = page["next"].as_u64().map_or(END_POSITION.into(), |next| next.to_string());
             }
             page["next"] = Value::Null;
         }
-        // Each gateway that has served an aircraft has its earlier rows, and the current one has all.
-        let roster = self.gateway.fetch_current_roster().await?;
+        // Each gateway that has served an aircraft has its earlier rows, which replace those of an unreachable owner.
+        for owner in &mut owners {
+            owner.take_if(|owner| unreachable_gateways.iter().any(|other| other.index == *owner));
+        }
         let is_copy = |(index, item): &(usize, &Value)| {
             if AircraftEvent::deserialize(*item).is_ok_and(|event| event.is_about_gateway()) {
                 return false;
             }
-            let owner =
-                item["aircraft"].as_u64().and_then(|aircraft| self.find_history_owner(&roster, aircraft as u32));
-            owner.is_some_and(|owner| owner != *index && unreachable_gateways.iter().all(|other| other.index != owner))
+            let owner = item["aircraft"].as_u64().and_then(|aircraft| *owners.get(aircraft as usize)?);
+            owner.is_some_and(|owner| owner != *index)
         };
         let items = kind.merge_items(&pages, limit).into_iter().filter(|entry| !is_copy(entry));
         let items = Vec::from_iter(items.map(|(_, item)| item));
-        let next = cursors.iter().any(|cursor| cursor != END_CURSOR).then(|| cursors.join(","));
+        let next = MergedCursor { positions: cursors, owners }.format_text();
         let mut merged = json!({kind.items_key: items, "next": next});
         if kind.items_key == COMMANDS.items_key {
             merged["incomplete_aircraft"] =

@@ -1,4 +1,4 @@
-//! The client of another gateway: HTTP/2 over an authenticated connection to one of its replicas.
+//! The client of another gateway: HTTP/2 over two authenticated connections to one of its replicas.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -33,13 +33,22 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 /// Even if no client reads its reply, the connection's window is never used up.
 const STREAM_WINDOW_BYTES: u32 = CONNECTION_WINDOW_BYTES / (MAX_CONNECTIONS as u32 + 64);
+/// An event stream can have a whole history to send. This much fills the queue of a link of 1 Mbit/s for 0.5 s.
+const EVENT_WINDOW_BYTES: u32 = 64 << 10;
 /// The others belong to the client's connection, or carry its token.
 const FORWARDED_HEADERS: [&str; 3] = ["content-type", "last-event-id", "prefer"];
+
+#[derive(Clone)]
+struct Senders {
+    requests: SendRequest<Body>,
+    /// HTTP/2's initial window is the same for all streams of a connection.
+    event_streams: SendRequest<Body>,
+}
 
 enum Link {
     /// No attempt has ended since the start or the last failure.
     Connecting,
-    Connected(SendRequest<Body>),
+    Connected(Senders),
     Failed(String),
     /// A replica answered, but had other keys. It gets those of a new machine at any time, without notice.
     Refused(String),
@@ -54,9 +63,9 @@ pub struct Peer {
     replicas: Vec<CurrentLink>,
 }
 
-fn create_builder() -> Builder<TokioExecutor> {
+fn create_builder(stream_window_bytes: u32) -> Builder<TokioExecutor> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES).initial_stream_window_size(STREAM_WINDOW_BYTES);
+    builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES).initial_stream_window_size(stream_window_bytes);
     builder
 }
 
@@ -84,9 +93,9 @@ impl Peer {
     async fn maintain_link(self: Arc<Self>) {
         loop {
             match self.connect_to_any_replica().await {
-                Ok(sender) => {
-                    self.link.send_replace(Link::Connected(sender.clone()));
-                    while self.probe_replica(sender.clone()).await.is_ok() {
+                Ok(senders) => {
+                    self.link.send_replace(Link::Connected(senders.clone()));
+                    while !senders.event_streams.is_closed() && self.probe_replica(&senders).await.is_ok() {
                         sleep(PROBE_INTERVAL).await;
                     }
                     self.link.send_replace(Link::Connecting);
@@ -100,7 +109,7 @@ impl Peer {
         }
     }
 
-    async fn connect_to_any_replica(&self) -> Result<SendRequest<Body>> {
+    async fn connect_to_any_replica(&self) -> Result<Senders> {
         let membership = self.gateway.get_group().get_membership();
         let replicas = &membership.gateways[self.index];
         ensure!(
@@ -108,12 +117,19 @@ impl Peer {
             "key files of version 1 have no keys between gateways; run `gerrow keygen` again"
         );
         let attempts = replicas.iter().enumerate().map(|(replica_index, replica)| {
-            let connect = async move {
+            let open_connection = async move |window_bytes| {
                 let member = MemberId { gateway_index: self.index, replica_index };
                 let connection = Connection::connect_to_gateway(membership, member, GatewayService::Api).await?;
-                let (sender, task) = create_builder().handshake(TokioIo::new(connection.into_byte_stream())).await?;
+                let stream = TokioIo::new(connection.into_byte_stream());
+                let (sender, task) = create_builder(window_bytes).handshake(stream).await?;
                 tokio::spawn(task);
-                self.probe_replica(sender.clone()).await.map(|()| sender)
+                anyhow::Ok(sender)
+            };
+            let connect = async move {
+                let (requests, event_streams) =
+                    tokio::try_join!(open_connection(STREAM_WINDOW_BYTES), open_connection(EVENT_WINDOW_BYTES))?;
+                let senders = Senders { requests, event_streams };
+                self.probe_replica(&senders).await.map(|()| senders)
             };
             Box::pin(async move { connect.await.with_context(|| replica.get_host()) })
         });
@@ -121,7 +137,8 @@ impl Peer {
     }
 
     /// Learns the gateway's state. It fails if the replica has no leader.
-    async fn probe_replica(&self, mut sender: SendRequest<Body>) -> Result<()> {
+    async fn probe_replica(&self, senders: &Senders) -> Result<()> {
+        let mut sender = senders.requests.clone();
         let request = Request::get(format!("http://gateway{STATE_PATH}")).body(Body::empty())?;
         let response = timeout(PROBE_TIMEOUT, sender.send_request(request)).await.context("no reply")??.map(Body::new);
         if !response.status().is_success() {
@@ -151,8 +168,12 @@ impl Peer {
         acquire_lock(&self.state).aircraft.contains(&aircraft)
     }
 
+    pub fn find_last_aircraft(&self) -> Option<u32> {
+        acquire_lock(&self.state).aircraft.last().copied()
+    }
+
     pub async fn refresh_aircraft(&self) -> Result<(), ApiError> {
-        let result = self.probe_replica(self.wait_for_sender().await?).await;
+        let result = self.probe_replica(&self.wait_for_senders().await?).await;
         result.map_err(|error| self.describe_outage(&format!("{error:#}")))
     }
 
@@ -160,10 +181,10 @@ impl Peer {
         ApiError::Unavailable(format!("gateway {}, which is unreachable ({cause})", self.index))
     }
 
-    async fn wait_for_sender(&self) -> Result<SendRequest<Body>, ApiError> {
+    async fn wait_for_senders(&self) -> Result<Senders, ApiError> {
         let mut link = self.link.subscribe();
         match link.wait_for(|link| !matches!(link, Link::Connecting)).await.as_deref() {
-            Ok(Link::Connected(sender)) => return Ok(sender.clone()),
+            Ok(Link::Connected(senders)) => return Ok(senders.clone()),
             Ok(Link::Failed(cause)) => return Err(self.describe_outage(cause)),
             Ok(Link::Refused(_)) => {}
             _ => unreachable!("this peer holds the sender, and the state is not `Connecting`"),
@@ -176,7 +197,8 @@ impl Peer {
         let describe_refusal = |error| ApiError::Unavailable(format!("the request is for {error}"));
         let (withdrawal, is_held) =
             (get_withdrawal(&parts.extensions), !matches!(*self.link.borrow(), Link::Connected(_)));
-        let mut sender = self.wait_for_sender().await.map_err(describe_refusal)?;
+        let senders = self.wait_for_senders().await.map_err(describe_refusal)?;
+        let mut sender = if parts.uri.path() == "/v1/events" { senders.event_streams } else { senders.requests };
         // The requests that have waited for the link go on in any order.
         if is_held && withdrawal.is_set() && parts.method == Method::POST {
             return Err(Withdrawal::describe_refusal());
@@ -220,7 +242,8 @@ mod tests {
             Ok::<_, Infallible>(Response::new(Body::from_stream(chunks)))
         });
         tokio::spawn(http2::Builder::new(TokioExecutor::new()).serve_connection(TokioIo::new(server_stream), service));
-        let (mut sender, task) = create_builder().handshake(TokioIo::new(client_stream)).await.unwrap();
+        let (mut sender, task) =
+            create_builder(STREAM_WINDOW_BYTES).handshake(TokioIo::new(client_stream)).await.unwrap();
         tokio::spawn(task);
         let mut responses = Vec::new();
         for _ in 0..16 {
