@@ -120,6 +120,19 @@ fn inquiries_that_a_pause_has_made_due_together_are_spaced() {
     );
 }
 
+/// P2: a forgotten boot may have had the journal's version closed, and then executed another.
+#[test]
+fn closure_of_an_inherited_version_settles_nothing_without_the_probe() {
+    let (earlier, command) = start_with_command();
+    let row = CommandRecord { accepted_by: None, cancel_requested: true, ..earlier.journal["cargo"].clone() };
+    let mut gateway = TestGateway::new(complete_journal(JournalSummary { open: vec![row], ..Default::default() }));
+    for _ in 0..300 {
+        gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(command.clone(), Some(Outcome::Closed))));
+        gateway.run_frames(1);
+    }
+    assert_eq!(gateway.journal["cargo"].state, CommandState::Unknown);
+}
+
 /// P2: only the gateway knows that it was bound, so after the journal's loss it would be `refused`.
 #[test]
 fn inherited_command_that_is_lost_reaches_the_controllers_with_its_outcome() {
