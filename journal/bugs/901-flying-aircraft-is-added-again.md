@@ -11,8 +11,13 @@ The coordinator asked only the hosts of the new placement, and ignored a reporte
 **Cost.** One exchange with each host for each batch of added aircraft, and up to 3 s if a host doesn't answer.
 
 **Second fix.** The first skipped every host that didn't answer, so the aircraft was still added again while all of its hosts were cut off.
-An addition now waits while the silent active onboard hosts are more than half as many as one aircraft uses. With six hosts for each aircraft, four dead ones block it until one is drained.
+An addition now waits while the silent onboard hosts are more than half as many as one aircraft uses.
 
-**Left.** The plan still lists "add aircraft". A drained host that doesn't answer is taken to run nothing.
+**Third fix.** The second didn't count drained hosts, and its message advised a drain. But a drain moves only the aircraft that the journal has, so a drained host can still run this one. Now only a removed host is taken to run nothing.
+A test had required that a drain ends the wait; it now requires that of a removal.
 
-**Tests.** `p2_aircraft_that_flies_is_not_added_again` and `p2_addition_waits_while_the_silent_hosts_could_run_the_aircraft` in `crates/changes`, and three in `system-tests/operations/test_stale_changes.py`.
+**Cost.** With six hosts for each aircraft, four that are shut down block an addition until one is started or removed from the fleet file.
+
+**Limit.** If the journal lacks an aircraft and an operator removes every host that knows it, nothing can tell its number from a new one.
+
+**Tests.** `p2_drain_of_silent_hosts_adds_no_flying_aircraft_again`, `p2_aircraft_that_flies_is_not_added_again` and `p2_addition_waits_while_the_silent_hosts_could_run_the_aircraft` in `crates/changes`, and three in `system-tests/operations/test_stale_changes.py`.

@@ -21,14 +21,14 @@ impl Inventory {
         }
     }
 
-    /// Gives the gateway the hosts with `names`, which the inventory has. Returns the indexes of the host that leaves and of
-    /// the one that joins, unless nothing changes. `healthy_replicas` names the hosts of this gateway's healthy replicas.
+    /// Gives the gateway the hosts with `names`, which the inventory has. Returns the indexes of each host that leaves and of
+    /// the one that replaces it. `healthy_replicas` names the hosts of this gateway's healthy replicas.
     pub(crate) fn replace_replica(
         &mut self,
         settings: &Settings,
         (gateway_index, names): (usize, &[String]),
         healthy_replicas: &[String],
-    ) -> Result<Option<[usize; 2]>, ApiError> {
+    ) -> Result<Vec<[usize; 2]>, ApiError> {
         let refuse_change = |cause: String| ApiError::Conflict(format!("gateway {gateway_index}: {cause}"));
         let find_index = |name: &String| match self.find_host(name) {
             Some(host) => Ok(host.identity.index),
@@ -39,17 +39,26 @@ impl Inventory {
         let subtract = |from: &[usize], other: &[usize]| {
             Vec::from_iter(from.iter().copied().filter(|index| !other.contains(index)))
         };
-        let (old, new) = match (&subtract(&current, &desired)[..], &subtract(&desired, &current)[..]) {
-            ([], []) => return Ok(None),
+        let (leaving, joining) = (subtract(&current, &desired), subtract(&desired, &current));
+        let earlier = self.gateway_replicas.get(&gateway_index);
+        let (version, mut former_host_indexes) =
+            earlier.map_or((0, Vec::new()), |earlier| (earlier.version, earlier.former_host_indexes.clone()));
+        let (old, new) = match (&leaving[..], &joining[..]) {
+            ([], []) => return Ok(Vec::new()),
             (&[old], &[new]) if current.len() > 1 => (old, new),
+            // A restored journal can lack several replacements, and the owner refuses them if they are new. The order of the
+            // replicas is unknown, so `version` stays below the owner's.
+            ([_, _, ..], _) if gateway_index != settings.gateway_index && current.len() == desired.len() => {
+                former_host_indexes.extend(&leaving);
+                let hosts = desired.iter().map(|index| self.hosts[index].identity.clone()).collect();
+                self.gateway_replicas.insert(gateway_index, GatewayReplicas { version, hosts, former_host_indexes });
+                return Ok(leaving.into_iter().zip(joining).map(<[usize; 2]>::from).collect());
+            }
             _ if current.len() < desired.len() => {
                 return Err(refuse_change(format!("its key file has one replica; {KEYGEN_ADVICE}")));
             }
             _ => return Err(refuse_change("a change replaces one of three replicas at a time".into())),
         };
-        let earlier = self.gateway_replicas.get(&gateway_index);
-        let (version, mut former_host_indexes) =
-            earlier.map_or((0, Vec::new()), |earlier| (earlier.version, earlier.former_host_indexes.clone()));
         if former_host_indexes.contains(&new) {
             return Err(refuse_change(format!("host {} has had one of its replicas; use another", self.get_name(new))));
         }
@@ -72,6 +81,6 @@ impl Inventory {
         let hosts = current.iter().map(|&index| self.hosts[&if index == old { new } else { index }].identity.clone());
         let replicas = GatewayReplicas { version: version + 1, hosts: hosts.collect(), former_host_indexes };
         self.gateway_replicas.insert(gateway_index, replicas);
-        Ok(Some([old, new]))
+        Ok(vec![[old, new]])
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_api::changes::{HostRole, HostState};
-use gerrow_configuration::{AircraftReport, Configuration};
+use gerrow_configuration::{AircraftReport, Configuration, HostIdentity};
 use gerrow_record::Process;
 
 use super::lifecycle::MILLISECOND_NS;
@@ -63,12 +63,18 @@ impl Exchanges {
 impl Coordinator {
     /// Asks each host, until it answers, for newer configurations than the stored ones, which a restored journal lacks.
     pub fn survey_hosts(&mut self) {
-        for host in self.inventory.hosts.values().filter(|host| host.state != HostState::Removed) {
-            self.exchanges.0.entry(host.identity.index).or_default().is_survey_due = true;
-        }
+        self.survey_next_aircraft();
         for current in self.configurations.values().filter(|current| is_running(current)) {
             current.hosts.keys().for_each(|&host_index| self.exchanges.request_report(host_index, current.aircraft));
         }
+    }
+
+    /// Asks each host for the first aircraft number that the inventory lacks.
+    fn survey_next_aircraft(&mut self) {
+        for host in self.inventory.hosts.values().filter(|host| host.state != HostState::Removed) {
+            self.exchanges.0.entry(host.identity.index).or_default().is_survey_due = true;
+        }
+        self.next_repair_ns = i64::MIN;
     }
 
     /// Starts an exchange, whose result [`Self::is_reachable`] then has.
@@ -90,7 +96,7 @@ impl Coordinator {
         for (_, link) in
             self.exchanges.0.iter_mut().filter(|(index, link)| link.is_survey_due && self.inventory.is_active(**index))
         {
-            link.requested.insert(self.template.aircraft);
+            link.requested.insert(self.inventory.aircraft_count);
         }
         let gateway_hosts = self.list_own_hosts();
         // A gateway's host that has missed the addition of an aircraft asks no peer for it.
@@ -170,7 +176,8 @@ impl Coordinator {
     ) {
         let is_gateway_host = self.list_own_hosts().contains(&host_index);
         let link = self.exchanges.0.entry(host_index).or_default();
-        (link.next_exchange_ns, link.failure, link.is_survey_due) = (now_ns + POLL_INTERVAL_NS, None, false);
+        (link.next_exchange_ns, link.failure) = (now_ns + POLL_INTERVAL_NS, None);
+        link.is_survey_due &= reports.iter().all(|report| report.aircraft != self.inventory.aircraft_count);
         link.duration_ns = now_ns - link.start_ns;
         newer.into_iter().for_each(|configuration| self.adopt_configuration(configuration));
         for report in reports {
@@ -199,14 +206,29 @@ impl Coordinator {
         for (&host_index, identity) in &configuration.hosts {
             let has_only_airframe = select_processes(configuration, host_index) == Process::AIRFRAME.into();
             let role = if has_only_airframe { HostRole::Airframe } else { HostRole::Onboard };
-            // A name gets a higher index only after its earlier host has been removed.
-            if !self.inventory.hosts.contains_key(&host_index) {
-                let earlier = self.inventory.hosts.range_mut(..host_index).map(|(_, host)| host);
-                let renewed = earlier.filter(|host| host.identity.name.eq_ignore_ascii_case(&identity.name));
-                renewed.for_each(|host| host.state = HostState::Removed);
-            }
+            let is_unknown = !self.inventory.hosts.contains_key(&host_index);
             let host = self.inventory.hosts.entry(host_index).or_insert_with(|| Host::new(identity.clone(), role));
             self.settings.renew_identity(&mut host.identity);
+            // A name gets a higher index only after its earlier host has been removed.
+            let hosts = self.inventory.hosts.values_mut().rev().filter(|_| is_unknown);
+            let namesakes = hosts.filter(|host| host.identity.name.eq_ignore_ascii_case(&identity.name));
+            namesakes.skip(1).for_each(|host| host.state = HostState::Removed);
+        }
+    }
+
+    /// Takes the authentic identity with which a host has answered in place of that of `host_index`. If that is a renewal,
+    /// the earlier host is removed once it runs nothing, and `gerrow apply` adds the new one.
+    pub fn handle_other_identity(&mut self, host_index: usize, identity: &HostIdentity) {
+        let is_unused = self.usage.count_processes(host_index) == 0;
+        if let Some(host) = self.inventory.hosts.get_mut(&host_index)
+            && is_unused
+            && host.role == HostRole::Onboard
+            && host.state != HostState::Removed
+            && identity.index > host_index
+            && identity.name.eq_ignore_ascii_case(&host.identity.name)
+        {
+            host.state = HostState::Removed;
+            self.unwritten.inventory = Some(self.inventory.clone());
         }
     }
 
@@ -220,10 +242,13 @@ impl Coordinator {
             current.version > 0 && is_current(current) && !is_current(&newer)
                 || current.get_signing_generation() > newer.get_signing_generation()
         });
-        // One that this gateway was about to add is adopted, which ends that task.
+        // One that this gateway was about to add is adopted, which ends that task. So is one that it would add later.
+        let is_uncounted = newer.aircraft >= self.inventory.aircraft_count;
+        let is_last_gateway = self.settings.gateway_index + 1 == self.inventory.count_gateways(&self.settings);
         let is_foreign = previous_gateway.is_none()
             && newer.gateway_index != self.settings.gateway_index
-            && !self.is_changing(newer.aircraft);
+            && !self.is_changing(newer.aircraft)
+            && !(is_uncounted && is_last_gateway);
         if is_known || is_regression || is_foreign {
             return;
         }
@@ -244,7 +269,10 @@ impl Coordinator {
             self.inventory.gateway_replicas.insert(newer.gateway_index, replicas);
             self.inventory.follow_settings(&self.settings);
         }
-        self.inventory.aircraft_count = self.inventory.aircraft_count.max(newer.aircraft + 1);
+        if is_uncounted {
+            self.inventory.aircraft_count = newer.aircraft + 1;
+            self.survey_next_aircraft();
+        }
         if !is_running(&newer) && self.inventory.retired_aircraft.insert(newer.aircraft) {
             self.inventory.unrecovered_aircraft.insert(newer.aircraft);
         }

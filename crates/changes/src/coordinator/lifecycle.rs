@@ -306,13 +306,13 @@ impl Coordinator {
         Ok(())
     }
 
-    /// P2: waits while the active onboard hosts that have not answered are more than half as many as those of `first`, since
-    /// they could be running the aircraft. Fewer dead hosts block no addition.
+    /// P2: waits while the onboard hosts that have not answered are more than half as many as those of `first`, since they
+    /// could be running the aircraft. That includes drained hosts: a drain moves only the aircraft that the journal has.
     fn await_silent_hosts(&mut self, check: Check, work: &AircraftWork, first: &Configuration) -> Result<(), Wait> {
         let used_hosts =
             BTreeSet::from_iter(first.topology.iter_onboard().map(|process| first.get_slot(process).host_index));
         let silent_hosts = BTreeSet::from_iter(self.inventory.hosts.iter().filter_map(|(&index, host)| {
-            let is_candidate = (host.role, host.state) == (HostRole::Onboard, HostState::Active);
+            let is_candidate = host.role == HostRole::Onboard && host.state != HostState::Removed;
             (is_candidate && !work.reports.contains_key(&index)).then_some(index)
         }));
         let silent_count = silent_hosts.len();
@@ -320,7 +320,10 @@ impl Coordinator {
             return Ok(());
         }
         let describe_wait = |cause| {
-            format!("{silent_count} hosts don't answer, and could already run it; start or drain them: {cause}")
+            format!(
+                "{silent_count} hosts don't answer, and could already run it; start them, or remove those that are gone for \
+                 good from the fleet file: {cause}"
+            )
         };
         self.await_hosts(check, work, silent_hosts).map_err(|wait| wait.map(describe_wait))
     }

@@ -175,8 +175,9 @@ impl Coordinator {
         }
         let Planner { mut inventory, goals, .. } = self.run_planner(change)?;
         inventory.revision += 1;
+        let get_version = |index| self.inventory.gateway_replicas.get(index).map_or(0, |replicas| replicas.version);
         let replaced = inventory.gateway_replicas.iter_mut();
-        for (_, replicas) in replaced.filter(|(index, next)| self.inventory.gateway_replicas.get(index) != Some(next)) {
+        for (_, replicas) in replaced.filter(|(index, next)| get_version(*index) < next.version) {
             replicas.version = replicas.version.max(self.min_version);
         }
         let (revision, aircraft_count) =

@@ -51,12 +51,12 @@ impl Planner<'_> {
         healthy_replicas: &[String],
     ) -> Result<(), ApiError> {
         for (index, names) in gateways.iter().enumerate() {
-            let Some(hosts) = self.inventory.replace_replica(self.settings, (index, names), healthy_replicas)? else {
-                continue;
-            };
-            let [old, new] = hosts.map(|host_index| self.inventory.get_name(host_index));
-            self.plan.edits.push(format!("replace the replica of gateway {index} on {old} by one on {new}"));
-            if index == self.settings.gateway_index {
+            let replacements = self.inventory.replace_replica(self.settings, (index, names), healthy_replicas)?;
+            for hosts in &replacements {
+                let [old, new] = hosts.map(|host_index| self.inventory.get_name(host_index));
+                self.plan.edits.push(format!("replace the replica of gateway {index} on {old} by one on {new}"));
+            }
+            if index == self.settings.gateway_index && !replacements.is_empty() {
                 let aircraft = self.list_running_aircraft();
                 let describe_absence =
                     || format!("gateway {index} has no aircraft, whose configurations would name its replicas");

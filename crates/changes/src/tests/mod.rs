@@ -1,6 +1,7 @@
 mod balancing;
 mod deployments;
 mod key_files;
+mod restores;
 mod world;
 
 use std::collections::BTreeMap;
@@ -252,13 +253,13 @@ fn p2_addition_waits_while_the_silent_hosts_could_run_the_aircraft() {
 }
 
 #[test]
-fn addition_waits_for_no_drained_host_and_for_no_minority_of_a_placement() {
+fn addition_waits_for_no_removed_host_and_for_no_minority_of_a_placement() {
     let mut world = World::new(1, 12);
     world.hosts.down.extend(0..4);
     world.submit_change("add", Change::AddAircraft).unwrap();
     world.run_for(30);
     assert!(!world.coordinator.is_idle());
-    world.submit_change("drain", Change::Drain { host_index: 0 }).unwrap();
+    world.submit_change("remove", create_apply(2, 1..12)).unwrap();
     world.run_for(30);
     assert_eq!(world.coordinator.get_progress("add").unwrap().state, ChangeState::Completed);
 }

@@ -22,6 +22,12 @@ pub struct VerifiedReport {
     pub suspended_aircraft: Vec<u32>,
 }
 
+pub struct ExchangeFailure {
+    pub cause: String,
+    /// The authentic identity with which another host than the expected one has answered.
+    pub other_identity: Option<HostIdentity>,
+}
+
 pub struct HostClient {
     config: Arc<ChangeAuthority>,
     /// By aircraft, the version that was signed last.
@@ -40,7 +46,7 @@ impl HostClient {
         host: HostIdentity,
         configurations: &[Configuration],
         known_versions: BTreeMap<u32, u64>,
-        send_report: impl FnOnce(Result<VerifiedReport, String>) + Send + 'static,
+        send_report: impl FnOnce(Result<VerifiedReport, ExchangeFailure>) + Send + 'static,
     ) -> io::Result<()> {
         let configurations =
             configurations.iter().map(|configuration| self.sign_configuration(configuration)).collect();
@@ -107,16 +113,16 @@ fn exchange_with_known_host(
     config: &ChangeAuthority,
     host: &HostIdentity,
     request: &HostRequest,
-) -> Result<HostReport, String> {
+) -> Result<HostReport, ExchangeFailure> {
     let ip = config.host_addresses.get(host.index).copied().unwrap_or(get_alias(host.index));
     let known_address = Some(resolve_address((ip, config.status_port).into())).filter(|address| address.port() > 0);
-    let report = send_request(config, &host.name, known_address, request).map_err(|error| error.to_string())?;
+    let report = send_request(config, &host.name, known_address, request)
+        .map_err(|error| ExchangeFailure { cause: error.to_string(), other_identity: None })?;
     // `gerrow up` draws a new name at each start.
     if (report.identity.index, report.identity.public_key) != (host.index, host.public_key) {
-        return Err(format!(
-            "it has the key file of {}, with host index {}",
-            report.identity.name, report.identity.index
-        ));
+        let cause =
+            format!("it has the key file of {}, with host index {}", report.identity.name, report.identity.index);
+        return Err(ExchangeFailure { cause, other_identity: Some(report.identity) });
     }
     Ok(report)
 }
@@ -128,7 +134,7 @@ pub fn probe_hosts(config: &Arc<ChangeAuthority>, hosts: &[HostIdentity]) -> Res
         let (config, host, sender) = (config.clone(), host.clone(), sender.clone());
         let probe = move || {
             let result = exchange_with_known_host(&config, &host, &HostRequest::default());
-            let _ = sender.send(result.map_err(|cause| format!("{}: {cause}", host.name)));
+            let _ = sender.send(result.map_err(|failure| format!("{}: {}", host.name, failure.cause)));
         };
         std::thread::Builder::new().spawn(probe).map_err(|error| ApiError::Unavailable(error.to_string()))?;
     }

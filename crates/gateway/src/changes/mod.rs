@@ -26,7 +26,7 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::{prefetch_value, print_warning};
 use gerrow_uplink::Health;
 
-use self::hosts::{HostClient, VerifiedReport};
+use self::hosts::{ExchangeFailure, HostClient, VerifiedReport};
 pub use self::requests::ChangeCall;
 use self::store::Store;
 use self::transfers::{Transfers, fetch_inventory, serve_transfers};
@@ -45,7 +45,7 @@ pub enum Input {
     Report {
         term: u64,
         host_index: usize,
-        result: Result<VerifiedReport, String>,
+        result: Result<VerifiedReport, ExchangeFailure>,
     },
 }
 
@@ -164,7 +164,8 @@ impl Service {
                         balancer.set_suspended_aircraft(host_index, report.suspended_aircraft);
                         coordinator.handle_report(host_index, report.aircraft, report.newer, read_monotonic_ns())
                     }
-                    Input::Report { host_index, result: Err(cause), .. } => {
+                    Input::Report { host_index, result: Err(ExchangeFailure { cause, other_identity }), .. } => {
+                        other_identity.inspect(|identity| coordinator.handle_other_identity(host_index, identity));
                         coordinator.handle_failure(host_index, cause, read_monotonic_ns())
                     }
                 }
