@@ -2,9 +2,15 @@
 
 An independent test found both. Each has a test in `system-tests/operations/test_stale_changes.py`.
 
-**906.** After a restore of a backup from before an aircraft's last commands and its retirement, those commands are absent with no gap, and a retry gets 400. A retired aircraft is not served, so the leader opens no gap for it.
-The coordinator learns such a retirement from a host, which proves that the journal is incomplete; it now stores that, and each ID of that aircraft that the journal lacks gets 503 for good, with the cause.
-Still open: the commands can't be fetched from stopped controllers, so a search omits them, and a look-up by ID gets 404.
-A second independent test showed that a retry still gets 400 if `gerrow apply` retires the aircraft again before one of its hosts has answered.
+**906.** After a restore of a backup from before an aircraft's last commands and its retirement, those commands were absent with no gap, and a retry got 400. A retired aircraft is not served, so the leader opens no gap for it.
+
+The first fix marked a retirement that the coordinator learned from a host, and gave 503 to each ID of that aircraft that the journal lacked. A search still showed no gap. And a second test got the 400 again by running `gerrow apply` before a host had answered.
+
+The mark now has the opposite default. Every retirement sets it, and only the leader's report of a history without a gap clears it, normally in the same commit. A retirement waits for a fetch that makes progress.
+Searches and streams list a marked aircraft in `incomplete_aircraft`, as well as any other of the gateway's aircraft that it doesn't serve. The 404 of a look-up says that the ID may have been used, as with any gap.
+
+**Cost.** An aircraft that is retired with a gap, such as one that a restarted single gateway has never heard, stays in `incomplete_aircraft`. The commands themselves can't be fetched from stopped controllers, and are only in the flight record.
+
+**Test.** `test_restored_gateway_reports_the_gap_of_a_retired_aircraft`.
 
 **907, open.** After any live change, `gerrow up` refuses another `--aircraft` or `--surface-lanes`. It derives its authority from the layout, so it rejects its own `data/configurations`.

@@ -214,6 +214,37 @@ def test_restored_gateway_denies_no_command_of_a_retired_aircraft(start_fleet: C
     assert fleet.api.post_command("drop", "release-cargo", aircraft=1).status in (200, 503)
 
 
+@pytest.mark.parametrize("is_retired_again", [False, True])
+def test_restored_gateway_reports_the_gap_of_a_retired_aircraft(
+    start_fleet: CreateFleet, is_retired_again: bool
+) -> None:
+    """Bug 906. With `is_retired_again`, `gerrow apply` runs before the aircraft's host has answered."""
+    fleet = start_fleet(TWO_AIRCRAFT)
+    [gateway], [onboard] = fleet.replicas, fleet.onboard
+    back_up_journal(fleet)
+    fleet.api.execute_command("drop", "release-cargo", aircraft=1)
+    run_change(fleet, "park", "1")
+    apply_topology(fleet, replace(TWO_AIRCRAFT, fleet_settings={"retired_aircraft": [1]}))
+    assert fleet.api.get_json("/v1/commands")["incomplete_aircraft"] == []
+    if is_retired_again:
+        onboard.stop()
+    gateway.stop()
+    gateway.erase_disk()
+    fleet.read_output("restore", BACKUP, "--data-directory", gateway.address)
+    gateway.start()
+    wait_until(lambda: fleet.api.send_request("GET", "/v1/fleet").status == 200, "the gateway has started")
+    if is_retired_again:
+        fleet.run_gerrow("apply", "fleet.toml", "--in-flight", "--timeout-s=1", "--gateway", fleet.api.url)
+    wait_until(lambda: fleet.api.get_json("/v1/fleet")["retired_aircraft"], "the gateway knows of the retirement")
+    assert fleet.api.post_command("drop", "release-cargo", aircraft=1).status == 503
+    if is_retired_again:
+        onboard.start()
+    fleet.wait_until_healthy()
+    assert fleet.api.post_command("drop", "release-cargo", aircraft=1).status == 503
+    assert 1 in fleet.api.get_json("/v1/commands")["incomplete_aircraft"]
+    assert "it may have been used" in fleet.api.get_command("drop").body["error"]
+
+
 @pytest.mark.open_bug(907)
 def test_up_starts_with_more_aircraft_after_a_change(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology())

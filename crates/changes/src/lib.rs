@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub use balancer::Balancer;
-pub use coordinator::{Action, Coordinator, FleetFile, FleetView, Submission};
+pub use coordinator::{Action, Coordinator, FleetFile, FleetView, HistoryState, Submission};
 use gerrow_configuration::{Configuration, GatewayReplicas, PublicKey};
 use gerrow_protocol::keys::VerifyingKeys;
 use gerrow_record::{LawHash, ProcessSet};

@@ -35,7 +35,8 @@ pub struct Inventory {
     /// Of all gateways, the retired ones included. The last gateway gets the added ones.
     pub aircraft_count: u32,
     pub retired_aircraft: BTreeSet<u32>,
-    /// Those of `retired_aircraft` whose retirement only a host has reported. The journal may lack their last commands.
+    /// Those of `retired_aircraft` whose last commands the journal may lack: it had a gap, or only a host has reported the
+    /// retirement.
     #[serde(default)]
     pub unrecovered_aircraft: BTreeSet<u32>,
     /// The gateway of each aircraft that this gateway has gained or given away.

@@ -273,10 +273,11 @@ impl Coordinator {
             self.inventory.aircraft_count = newer.aircraft + 1;
             self.survey_next_aircraft();
         }
-        if !is_running(&newer) && self.inventory.retired_aircraft.insert(newer.aircraft) {
+        let has_moved = previous_gateway != Some(newer.gateway_index);
+        if !is_running(&newer) && (self.inventory.retired_aircraft.insert(newer.aircraft) || has_moved) {
             self.inventory.unrecovered_aircraft.insert(newer.aircraft);
         }
-        if previous_gateway != Some(newer.gateway_index) {
+        if has_moved {
             self.inventory.gateway_indexes.insert(newer.aircraft, newer.gateway_index);
         }
         self.unwritten.inventory = Some(self.inventory.clone());

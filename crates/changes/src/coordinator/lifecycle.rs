@@ -15,7 +15,7 @@ use gerrow_api::changes::{HostRole, HostState};
 use gerrow_configuration::{AircraftReport, Configuration};
 use gerrow_record::{Process, ProcessSet};
 
-use super::{Coordinator, FleetView};
+use super::{Coordinator, FleetView, HistoryState};
 use crate::placement::{REDUNDANT_GROUPS, is_running, iter_processes};
 use crate::records::{Goal, Move, MoveCause, OpenStep, Task, TaskQueue};
 use crate::steps::Step;
@@ -140,6 +140,9 @@ impl Coordinator {
             Vec::from_iter(all_work.values().filter_map(|work| Some(work.queue.open_step.as_ref()?.target)));
         all_work.retain(|&aircraft, work| {
             let (check, earlier_queue) = (Check { aircraft, now_ns, view }, work.queue.clone());
+            if work.queue.tasks.iter().any(|task| task.goal == Goal::Retire) {
+                self.confirm_history(aircraft, view);
+            }
             // A restored journal may have a step of an aircraft that has left since.
             work.queue.open_step.take_if(|_| !self.is_own_aircraft(aircraft));
             if let Some(step) = earlier_queue.open_step.as_ref().filter(|_| self.is_own_aircraft(aircraft)) {
@@ -158,6 +161,17 @@ impl Coordinator {
             work.queue != TaskQueue::default()
         });
         self.work = all_work;
+    }
+
+    /// Records that the journal has every command of an aircraft that is being retired, once that is so.
+    fn confirm_history(&mut self, aircraft: u32, view: &dyn FleetView) {
+        if self.inventory.unrecovered_aircraft.contains(&aircraft)
+            && self.configurations.get(&aircraft).is_some_and(is_running)
+            && view.get_history_state(aircraft) == HistoryState::Complete
+        {
+            self.inventory.unrecovered_aircraft.remove(&aircraft);
+            self.unwritten.inventory = Some(self.inventory.clone());
+        }
     }
 
     /// A task that waits holds up no later one, which may be the drain of the host for which it waits.
@@ -250,6 +264,10 @@ impl Coordinator {
         if !is_running(&step.configuration) {
             return if check.view.has_open_commands(check.aircraft) {
                 Err(Some("it has open commands".into()))
+            } else if self.inventory.unrecovered_aircraft.contains(&check.aircraft)
+                && check.view.get_history_state(check.aircraft) != HistoryState::Incomplete
+            {
+                Err(Some("the gateway is fetching its commands".into()))
             } else {
                 Ok(())
             };

@@ -24,6 +24,14 @@ use crate::placement::{Placement, Usage};
 use crate::records::History;
 use crate::{Inventory, Records, Settings};
 
+/// Whether the journal has every command of an aircraft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistoryState {
+    Complete,
+    Fetching,
+    Incomplete,
+}
+
 /// What the gateway knows of its aircraft.
 pub trait FleetView {
     /// Returns when the process was last heard, or `None` unless it is healthy.
@@ -41,6 +49,10 @@ pub trait FleetView {
 
     /// Returns whether a command of the aircraft may still execute.
     fn has_open_commands(&self, aircraft: u32) -> bool;
+
+    fn get_history_state(&self, _aircraft: u32) -> HistoryState {
+        HistoryState::Complete
+    }
 
     /// Returns whether this gateway has a replica on `host` that has caught up.
     fn is_replica_healthy(&self, _host: &str) -> bool {

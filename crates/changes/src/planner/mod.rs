@@ -377,6 +377,8 @@ impl<'a> Planner<'a> {
         self.inventory.retired_aircraft.insert(aircraft);
         let is_being_added = self.inventory.gateway_indexes.get(&aircraft) == Some(&self.settings.gateway_index);
         if self.configurations.get(&aircraft).map_or(is_being_added, |current| is_running(current)) {
+            // Until the coordinator has seen its history complete.
+            self.inventory.unrecovered_aircraft.insert(aircraft);
             self.add_goal(aircraft, Goal::Retire)?;
             self.list_step(aircraft, StepKind::RetireAircraft);
         }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use gerrow_api::changes::{HostCondition, HostOverview};
 use gerrow_api::{ApiError, ReplicaHealth};
-use gerrow_changes::{Action, Balancer, Coordinator, FleetView};
+use gerrow_changes::{Action, Balancer, Coordinator, FleetView, HistoryState};
 use gerrow_configuration::HostIdentity;
 use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_journal::JournalReader;
@@ -172,6 +172,7 @@ impl Service {
             }
             let view = LeaderView {
                 service: self,
+                term,
                 refused_aircraft: self.gateway.list_refusals().into_keys().collect(),
                 busy_aircraft: OnceCell::new(),
                 last_status: RefCell::default(),
@@ -205,6 +206,7 @@ impl Service {
 
 struct LeaderView<'a> {
     service: &'a Service,
+    term: u64,
     refused_aircraft: BTreeSet<u32>,
     /// The aircraft with open commands; `None` if the journal is unavailable.
     busy_aircraft: OnceCell<Option<BTreeSet<u32>>>,
@@ -241,6 +243,16 @@ impl FleetView for LeaderView<'_> {
 
     fn is_replica_healthy(&self, host: &str) -> bool {
         self.service.list_healthy_replicas().iter().any(|name| name.eq_ignore_ascii_case(host))
+    }
+
+    fn get_history_state(&self, aircraft: u32) -> HistoryState {
+        let is_served = || self.service.gateway.find_latest_status(aircraft).is_some();
+        // The leader knows no gap of an aircraft that it doesn't serve.
+        match (is_served(), self.service.store.query_recovery(self.term, aircraft), is_served()) {
+            (true, Ok(recovery), true) if recovery.incomplete_aircraft.is_empty() => HistoryState::Complete,
+            (true, Ok(recovery), true) if recovery.pending_aircraft.is_some() => HistoryState::Fetching,
+            _ => HistoryState::Incomplete,
+        }
     }
 
     /// The driver accepts commands until the roster refuses them.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use gerrow_changes::Records;
-use gerrow_gateway_core::operation::{Operation, Reply};
+use gerrow_gateway_core::operation::{Operation, RecoveryStatus, Reply};
 use gerrow_journal::inbox::{Input, Request};
 use gerrow_journal::{CONFIRMED_CHANGES_KEY, JournalReader, JournalView, StoredValue, ValueEdit};
 use gerrow_record::CommandState;
@@ -86,10 +86,21 @@ impl Store {
     /// Fails unless this replica leads `term`. A write that went on to the next leader could undo that one's steps.
     /// Returns whether the edit has had an effect.
     pub fn commit_edit(&self, term: u64, edit: ValueEdit) -> Result<bool> {
-        let ((reply, result), operation) = (oneshot::channel(), Operation::Edit(edit));
+        Ok(matches!(self.call_driver(term, Operation::Edit(edit))?, Reply::Edited(true)))
+    }
+
+    pub fn query_recovery(&self, term: u64, aircraft: u32) -> Result<RecoveryStatus> {
+        match self.call_driver(term, Operation::GetRecovery { aircraft: Some(aircraft) })? {
+            Reply::Recovery(recovery) => Ok(recovery),
+            _ => unreachable!("GetRecovery is answered with Reply::Recovery"),
+        }
+    }
+
+    fn call_driver(&self, term: u64, operation: Operation) -> Result<Reply> {
+        let (reply, result) = oneshot::channel();
         let request = Request { operation, reply, withdrawal: Default::default() };
         self.gateway.get_group().driver.send_input(Input::Request { term, request });
-        Ok(matches!(result.blocking_recv().context("this replica no longer leads")??, Reply::Edited(true)))
+        Ok(result.blocking_recv().context("this replica no longer leads")??)
     }
 
     /// Returns the aircraft that have open commands, those that the driver has accepted and not yet committed included.

@@ -264,6 +264,29 @@ impl Gateway {
         changed.chain(absent).filter_map(find_refusal).collect()
     }
 
+    /// Returns the aircraft of this gateway whose commands the journal may lack, and the leader can't fetch.
+    pub(super) fn list_unrecovered_aircraft(&self) -> BTreeSet<u32> {
+        let (roster, slots) = (self.get_roster(), self.get_slots());
+        let own_index = self.0.group.membership.gateway_index;
+        let is_unrecovered = |aircraft: &u32| match roster.retired_aircraft.contains(aircraft) {
+            true => roster.unrecovered_aircraft.contains(aircraft),
+            false => !slots.contains_key(aircraft),
+        };
+        let known = self.0.base_aircraft.clone().chain(roster.gateway_indexes.keys().copied());
+        let own = known.filter(|&aircraft| self.find_assigned_gateway(&roster, aircraft) == Some(own_index));
+        own.filter(is_unrecovered).collect()
+    }
+
+    /// Adds to the error for an absent ID that an unrecovered aircraft may have had it.
+    pub(crate) fn qualify_absent_id(&self, error: ApiError) -> ApiError {
+        match (error, self.list_unrecovered_aircraft().first()) {
+            (ApiError::NotFound(message), Some(aircraft)) => ApiError::NotFound(format!(
+                "{message}; it may have been used, because the journal may lack commands of aircraft {aircraft}"
+            )),
+            (error, _) => error,
+        }
+    }
+
     pub(crate) fn is_retired(&self, aircraft: u32) -> bool {
         acquire_lock(&self.0.roster).retired_aircraft.contains(&aircraft)
     }

@@ -35,10 +35,14 @@ impl Gateway {
 
     /// Returns the leader's answer for `aircraft`, or for all. It holds for the reads that start afterwards.
     pub(crate) async fn get_recovery(&self, aircraft: Option<u32>) -> Result<RecoveryStatus, ApiError> {
-        match self.query_leader(Operation::GetRecovery { aircraft }).await? {
-            Reply::Recovery(recovery) => Ok(recovery),
-            _ => unreachable!("GetRecovery is answered with Reply::Recovery"),
-        }
+        let Reply::Recovery(mut recovery) = self.query_leader(Operation::GetRecovery { aircraft }).await? else {
+            unreachable!("GetRecovery is answered with Reply::Recovery")
+        };
+        let mut incomplete_aircraft = self.list_unrecovered_aircraft();
+        incomplete_aircraft.retain(|&number| aircraft.is_none_or(|selected| selected == number));
+        incomplete_aircraft.extend(recovery.incomplete_aircraft);
+        recovery.incomplete_aircraft = incomplete_aircraft.into_iter().collect();
+        Ok(recovery)
     }
 
     /// Fails if `aircraft` is assigned to this gateway, and the journal may lack one of its commands. Returns the term

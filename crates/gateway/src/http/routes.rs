@@ -210,6 +210,7 @@ async fn get_command(
     gateway
         .wait_for_outcome(&parse_path_id(&id?)?, query?.get_timeout()?)
         .await
+        .map_err(|error| gateway.qualify_absent_id(error))
         .and_then(|command| gateway.check_row_owner(command))
         .map(Json)
 }
