@@ -19,6 +19,7 @@ So those now run one at a time after the other real-time tests, and so does each
 | 373cc69c | other tests and a simulation, on up to all cores during the builds and about half later | Passed in 2,371 s. |
 | 8fe79262 | idle | Passed in 2,197 s, and again in 2,139 s. |
 | 1259bcac, a trial merge of unfinished branches | a load average of 200 to 350 from other work | Complete in 3,317 s. The Python linter failed, and so did the new `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute`: an aircraft was suspended before it had flown. Both were fixed before the merge. |
+| 35fa57b0 | idle | Passed in 2,195 s, and again in 2,182 s. |
 
 | Failure in ddf2f1c7 | Cause |
 |---|---|

@@ -231,3 +231,14 @@ At 520 µs a frame this machine's capacity was about 1,230, so the demands were 
 | Aircraft that missed under 1%, % | 48 | 21 |
 | Aircraft ever suspended, % | 40 | 76 |
 | Cores busy, % | 87 | 73 |
+
+## On 35fa57b0
+
+These runs were on another idle machine of 32 cores. With 400 aircraft for 20 s and the seeds 47601 to 47603, an aircraft-frame took 489, 491 and 461 µs, against 438, 405 and 427 for b92710e, alternately. No frame was missed.
+
+The saturation runs had a capacity of 1,230 aircraft, and the seeds 47611 to 47613. None had a violation, and every command to an aircraft that was never suspended executed.
+
+| Demand | Result | Uplink p99 of the aircraft that flew, ms | Cores busy, % |
+|---|---|---|---|
+| 0.9 | 14, 22 and 12% of the frames are missed | 923; 436; 671 | 82 to 85 |
+| 1.4 | 23, 19 and 24% of the aircraft miss under 1% | 242; 415; 397 | 73 |
