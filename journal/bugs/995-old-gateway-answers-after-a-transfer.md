@@ -8,4 +8,6 @@ An independent test cancelled an executed release at the aircraft's new gateway.
 
 **Limit.** If two gateways have one ID for different aircraft (bug 140), a look-up still finds either.
 
-**Test.** `test_gateway_of_the_prefix_does_not_answer_for_a_transferred_aircraft`.
+A third gateway had the same fault: it sent the cancellation to the first gateway that had the row. It now goes on to the next one after a 404.
+
+**Tests.** `test_gateway_of_the_prefix_does_not_answer_for_a_transferred_aircraft` and `test_third_gateway_finds_the_command_of_a_transferred_aircraft`.

@@ -9,6 +9,8 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from launcher import CreateFleet, Topology, wait_until
 from launcher.api import Api
 from launcher.changes import run_change
@@ -184,6 +186,25 @@ def test_gateway_of_the_prefix_does_not_answer_for_a_transferred_aircraft(start_
     source.api.execute_command(command_id, "release-cargo")
     run_change(fleet, "transfer", "0", "--to-gateway=1")
     assert {target.api.cancel_command(command_id).status for _ in range(100)} == {409}
+
+
+def test_third_gateway_finds_the_command_of_a_transferred_aircraft(start_fleet: CreateFleet) -> None:
+    """Bug 995."""
+    fleet = start_fleet(Topology(aircraft_count=6, onboard_count=1, ground_count=3, gateway_count=3))
+    fleet.api.execute_command("drop", "release-cargo")
+    run_change(fleet, "transfer", "0", "--to-gateway=1")
+    assert fleet.replicas[2].api.cancel_command("drop").status == 409
+
+
+@pytest.mark.open_bug(1277)
+@pytest.mark.intermittent
+def test_former_gateway_shows_the_current_event_id(start_fleet: CreateFleet) -> None:
+    """Which journal has the higher IDs depends on the order of the starts."""
+    fleet = start_fleet(Topology(aircraft_count=4, onboard_count=1, ground_count=2, gateway_count=2))
+    fleet.api.execute_command("drop", "release-cargo")
+    run_change(fleet, "transfer", "0", "--to-gateway=1")
+    event_id = fleet.api.retry_command("drop", "release-cargo").body["event_id"]
+    assert fleet.api.get_command("drop").body["event_id"] >= event_id
 
 
 def test_forwarded_request_that_is_withdrawn_while_held_is_not_stored(start_fleet: CreateFleet) -> None:

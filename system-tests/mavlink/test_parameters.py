@@ -72,3 +72,15 @@ def test_deposed_leader_shows_no_earlier_route(start_fleet: CreateFleet) -> None
             body = json.load(response)
         assert response.status == 503 or [row["latitude"] for row in body["rows"]] == [latitude]
         fleet.wait_until_healthy()
+
+
+@pytest.mark.open_bug(720)
+def test_route_is_shown_after_the_loss_of_the_journal(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=1))
+    fleet.api.execute_command("route", "set-route", value=[{"latitude": 1, "longitude": 8, "altitude": 500}])
+    fleet.replicas[0].kill()
+    fleet.replicas[0].erase_disk()
+    fleet.replicas[0].start()
+    fleet.wait_until_healthy()
+    reply = fleet.api.send_request("GET", "/v1/aircraft/0/tables/route")
+    assert [row["latitude"] for row in reply.body.get("rows") or []] == [1], reply

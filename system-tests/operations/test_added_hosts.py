@@ -1,10 +1,13 @@
 """Hosts that join and leave a flying fleet, with key files from `gerrow keygen --add-host`."""
 
+import shutil
 import time
 from dataclasses import replace
 
-from launcher import CreateFleet, Fleet, Machine, Topology, wait_until
-from launcher.changes import apply_fleet_file
+import pytest
+
+from launcher import CreateFleet, Fleet, Machine, Topology, require_setup, wait_until
+from launcher.changes import apply_fleet_file, change_topology
 from launcher.traffic import send_steady_commands
 
 TOPOLOGY = Topology(aircraft_count=3, onboard_count=6, ground_count=1, has_airframe_host=True)
@@ -100,3 +103,25 @@ def test_rotated_authority_cuts_off_a_gateway_with_the_earlier_key_file(start_fl
         assert fleet.api.post_command("drop", "release-cargo", wait_ms=100).status == 503
         time.sleep(0.1)
     assert {process["health"] for process in fleet.api.get_aircraft()["processes"]} == {"silent"}
+
+
+@pytest.mark.open_bug(1285)
+def test_check_refuses_a_record_without_an_added_host(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(TOPOLOGY)
+    change_topology(fleet, replace(TOPOLOGY, onboard_count=7))
+    require_setup(fleet.onboard[6].list_processes(), "the added host has no process")
+    fleet.stop_machines()
+    result = fleet.run_gerrow("check", *TOPOLOGY.addresses)
+    assert result.returncode == 2, result.stdout
+
+
+@pytest.mark.open_bug(1289)
+def test_check_passes_a_record_that_begins_after_a_retirement(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1))
+    change_topology(fleet, replace(fleet.topology, fleet_settings={"retired_aircraft": [1]}))
+    fleet.stop_machines()
+    shutil.rmtree(fleet.machines[0].directory / "record")
+    fleet.start_machines()
+    fleet.api.retry_command("drop", "release-cargo")
+    result = fleet.check_records()
+    assert result.returncode == 0, result.stdout

@@ -2,7 +2,9 @@
 
 from dataclasses import replace
 
-from launcher import CreateFleet, Fleet, Machine, Topology, wait_until
+import pytest
+
+from launcher import CreateFleet, Fleet, Machine, Topology, require_setup, wait_until
 from launcher.changes import add_administrator, prepare_hosts, run_change
 from launcher.network import drop_packets
 from launcher.traffic import send_steady_commands
@@ -85,3 +87,17 @@ def test_other_gateway_follows_a_replacement(start_fleet: CreateFleet) -> None:
     assert new.api.execute_command("drop", "release-cargo", aircraft=1)
     result = fleet.run_gerrow("transfer", "1", "--to-gateway=0", "--gateway", new.api.url)
     assert (result.returncode, "is the last of gateway 1" in result.stderr) == (2, True), result.stderr
+
+
+@pytest.mark.open_bug(711)
+def test_gateway_has_a_spare_while_the_new_replica_catches_up(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(replace(TOPOLOGY, aircraft_count=1, is_routed=True))
+    add_administrator(fleet)
+    leader, (old, other) = fleet.get_replica_roles()
+    new = replace_machine(fleet, old, 3)
+    with drop_packets([new], [other]):
+        result = fleet.run_gerrow("apply", "fleet.toml", "--gateway", leader.api.url, "--timeout-s=3")
+        require_setup(result.returncode == 3, f"expected a replacement in progress, got {result}")
+        wait_until(lambda: f"is waiting for the replica on {other.address}" in new.read_log(), "it waits")
+        other.kill()
+        assert 200 in (leader.api.post_command("drop", "release-cargo").status for _ in range(2))

@@ -76,3 +76,15 @@ def test_repaired_segment_has_every_receipt(start_fleet: CreateFleet) -> None:
     replace_disks(*fleet.replicas, machines[0])
     wait_until(lambda: fleet.api.send_request("GET", "/v1/aircraft/0").body.get("gaps") == [], "no gap is left", 40)
     assert wait_for_final_command(fleet, "first-setpoint")["state"] == "executed"
+
+
+@pytest.mark.open_bug(799)
+@pytest.mark.intermittent
+def test_controller_with_old_segments_is_healthy_soon_after_a_restart(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(SINGLE_GATEWAY)
+    store_refusals(fleet, REFUSAL_COUNT, "release-cargo")
+    fleet.get_process("controller:1").kill()
+    wait_until(lambda: not fleet.is_healthy(), "the restart is reported")
+    start_s = time.monotonic()
+    fleet.wait_until_healthy(120)
+    assert time.monotonic() - start_s < 5

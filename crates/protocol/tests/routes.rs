@@ -147,6 +147,17 @@ fn route_that_all_computers_have_lost_is_empty_until_the_gateway_restores_it_and
 }
 
 #[test]
+#[should_panic(expected = "bug 721")]
+fn route_survives_a_restart_of_all_computers() {
+    let mut aircraft = start_on_old_route(Topology::THREE_LANES);
+    aircraft.run_frames(200);
+    aircraft.kill_process(Process::GATEWAY);
+    Process::COMPUTERS.into_iter().for_each(|computer| aircraft.restart_process(computer, Disk::Keep));
+    aircraft.run_frames(100);
+    assert_eq!(list_certified_routes(&aircraft), [OLD_ROUTE], "bug 721: the law has lost its route");
+}
+
+#[test]
 fn lying_source_delays_a_route_and_changes_no_row() {
     let lies: [fn(&mut TableMessage); 4] = [
         |message| *message = TableMessage::Request { digest: TableContent::EMPTY_DIGEST, missing_mask: u32::MAX },

@@ -151,3 +151,19 @@ fn writer_waits_for_a_long_reader_only_once() {
     drop(view);
     assert!(complete_checkpoint(&mut writer));
 }
+
+/// The reader stands for overlapping searches that each outlast [`READER_TIMEOUT`].
+#[test]
+#[should_panic(expected = "bug 1011")]
+fn write_at_the_limit_of_the_log_does_not_wait_for_a_search() {
+    let (_directory, mut writer, reader) = create_journal();
+    store_next_term(&mut writer);
+    let view = reader.begin_read().unwrap();
+    view.get_last_event_id().unwrap();
+    store_next_term(&mut writer);
+    writer.checkpointer.max_held_pages = 1;
+    let start_time = Instant::now();
+    let result = writer.checkpointer.prepare_transaction(&writer.connection);
+    let duration = start_time.elapsed();
+    assert!(duration < Duration::from_secs(2), "bug 1011: the write waited {duration:?} for {result:?}");
+}

@@ -187,6 +187,20 @@ mod tests {
         assert!(source.accept().is_err(), "the download started before the import");
     }
 
+    #[test]
+    #[should_panic(expected = "bug 1031")]
+    fn tables_of_a_copy_do_not_pass_through_the_write_ahead_log() {
+        let ((_source_directory, mut source, reader), (_directory, mut copy, _)) = (create_journal(), create_journal());
+        source.commit_transaction(&HistoryGenerator::new(0..8).create_transaction(2000)).unwrap();
+        let (sender, chunks) = mpsc::channel();
+        reader.export_journal(Vec::new(), |chunk| sender.send(chunk).is_ok()).unwrap();
+        copy.import_snapshot(|| Ok(chunks.try_recv()?)).unwrap();
+        let page_count: u32 = copy.connection.pragma_query_value(None, "page_count", |row| row.get(0)).unwrap();
+        let table_bytes = u64::from(page_count) * gerrow_page_checksums::PAGE_BYTES as u64;
+        let log_bytes = copy.get_path().with_extension("sqlite-wal").metadata().unwrap().len();
+        assert!(log_bytes < table_bytes / 2, "bug 1031: the log has {log_bytes} bytes, and the tables {table_bytes}");
+    }
+
     /// Bug 1031.
     #[test]
     fn sealed_commands_of_a_copy_do_not_pass_through_the_write_ahead_log() {

@@ -44,7 +44,11 @@ impl Forwarder {
         let mut failure = None;
         while let Some((index, response)) = lookups.next().await {
             match response.status() {
-                StatusCode::OK => return self.send_request(index, request.clone()).await,
+                StatusCode::OK => match self.send_request(index, request.clone()).await {
+                    // That gateway has only kept the row of an aircraft that it has transferred.
+                    response if response.status() == StatusCode::NOT_FOUND => {}
+                    response => return response,
+                },
                 // The operator has no rights over that gateway's commands.
                 StatusCode::NOT_FOUND | StatusCode::FORBIDDEN => {}
                 _ => failure = Some(response),
