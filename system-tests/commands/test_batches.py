@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from launcher import CreateFleet, Fleet, Topology, require_setup, wait_until
 from launcher.api import Json
+from launcher.network import delay_packets
 
 SYNC_DELAY_US = 200_000
 CUT = {"aircraft": 0, "id": "cut", "action": "cut-fuel-valve"}
@@ -92,3 +93,21 @@ def test_retry_of_a_batch_does_not_undo_a_setpoint_that_an_invalid_one_follows(s
     assert fleet.api.wait_for_final_state("to-20", 30)["state"] == "executed"
     assert [result["status"] for result in submit_batch(fleet, commands)] == [200, 200, 200, 400]
     assert fleet.api.wait_for_final_state("to-10", 15)["state"] == "refused"
+
+
+def test_rejected_commands_do_not_expire_the_fuel_cut_of_their_batch(start_fleet: CreateFleet) -> None:
+    """Bug 1261. A round trip to the leader for each rejection, or a commit for each acceptance, exceeds `ttl_ms`."""
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=3, replica_count=3, is_routed=True))
+    leader, followers = fleet.get_replica_roles()
+    headings = [
+        {"aircraft": 0, "id": str(index), "action": "set-heading", "value": 361 if index % 2 else index}
+        for index in range(120)
+    ]
+    with delay_packets([leader], followers, 0.1):
+        time.sleep(2)
+        commands = [*headings, CUT | {"issued_at_ms": int(time.time() * 1000)}]
+        reply = followers[0].api.send_request("POST", "/v1/commands", {"commands": commands}, timeout_s=60)
+        assert [result["status"] for result in reply.body["results"]] == [200, 400] * 60 + [200]
+        positions = [result["command"]["position"] for result in reply.body["results"][::2]]
+        assert positions == sorted(positions)
+        assert leader.api.wait_for_final_state("cut", 15)["state"] == "executed"

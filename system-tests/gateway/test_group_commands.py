@@ -2,11 +2,12 @@
 
 import dataclasses
 import json
+import shutil
 import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from launcher import CreateFleet, Topology
+from launcher import CreateFleet, Topology, wait_until
 from launcher.changes import add_administrator, apply_fleet_file, run_change
 
 FUEL_CUT = ("cut-fuel-valve", "--yes", "--json", "--ttl-ms=30000")
@@ -58,3 +59,23 @@ def test_group_command_follows_a_transferred_aircraft(start_fleet: CreateFleet) 
         proxy.shutdown()
     assert is_transferred.is_set()
     assert list_executed_aircraft(result) == [0, 1]
+
+
+def test_group_command_passes_a_gap_at_the_second_gateway(start_fleet: CreateFleet) -> None:
+    """Bug 1269. The IDs have the first gateway's `id_prefix`. A rerun with `--id` can't claim that they are new."""
+    fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=2, gateway_count=2, has_tokens=True))
+    arguments = ("uplink", "all", *FUEL_CUT, "--gateway", fleet.api.url)
+    first = json.loads(fleet.read_output(*arguments))
+    fleet.stop_machines()
+    shutil.rmtree(fleet.replicas[1].get_data_directory("gateway", 1))
+    for index in range(2):
+        shutil.rmtree(fleet.onboard[0].get_data_directory(f"controller:{index}", aircraft=1))
+    fleet.start_machines()
+
+    def has_waivable_gap() -> bool:
+        return any(gap["is_waivable"] for gap in fleet.api.send_request("GET", "/v1/aircraft/1").body.get("gaps", []))
+
+    wait_until(has_waivable_gap, "a waivable gap")
+    rerun = fleet.run_gerrow(*arguments, "--id", first["id"], "--timeout-ms=2000")
+    assert [command["state"] for command in json.loads(rerun.stdout)["commands"]] == ["executed", "unknown"]
+    assert list_executed_aircraft(fleet.run_gerrow(*arguments, "--timeout-ms=8000")) == [0, 1]

@@ -9,6 +9,8 @@ use crate::{ApiError, Command, CommandRequest, ErrorBody, deserialize_integer};
 
 pub const MAX_BATCH_COMMANDS: usize = 8192;
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
+/// Holds the `id_prefix` that the client had read before it first sent any ID of the batch.
+pub const ID_PREFIX_HEADER: &str = "gerrow-id-prefix";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -26,7 +26,9 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-pub use crate::batch::{BatchCommand, BatchReply, BatchRequest, BatchResult, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS};
+pub use crate::batch::{
+    BatchCommand, BatchReply, BatchRequest, BatchResult, ID_PREFIX_HEADER, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS,
+};
 pub use crate::dictionary::{ActionEntry, Dictionary, FieldEntry, SetpointEntry, TableRows};
 pub use crate::events::{AircraftEvent, Alert, EventKind, EventPage, EventQuery};
 pub use crate::gateways::{GatewayRoster, OtherGateway, UnreachableGateway};

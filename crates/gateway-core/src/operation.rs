@@ -1,5 +1,6 @@
 //! What any replica can ask of the leader, and the leader's replies.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gerrow_api::{ApiError, Command, CommandKeys};
@@ -7,7 +8,7 @@ use gerrow_law::{SettingValues, TableContent};
 use gerrow_mavlink::{LeaderRequest, LeaderResponse};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Process};
 use gerrow_uplink::JournalId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::journal::ValueEdit;
 
@@ -54,6 +55,27 @@ pub struct SubmitRequest {
     pub slot_policy: SlotPolicy,
     pub interface: Interface,
     pub batch_order: Box<BatchOrder>,
+    /// With these, the reply is a [`Reply::Sequence`]. A leader of an earlier build ignores them.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub successors: Option<Box<Successors>>,
+    /// The journal ID that the client had read before it first sent this ID. It proves the ID new, as its prefix would.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub generated_under: Option<JournalId>,
+}
+
+/// A submission is the end of its message between replicas, so the message of an earlier build ends before such a field.
+fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
+}
+
+/// The next commands of a submission's batch and aircraft, up to a protective one.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct Successors {
+    pub requests: Vec<SubmitRequest>,
+    /// Whether an earlier leader may have performed some of them.
+    pub is_repeated: bool,
 }
 
 /// How many [`BatchOrder::overtaken_ids`] a request has at most, and the journal keeps for each aircraft and action.
@@ -80,6 +102,43 @@ impl SubmitRequest {
 
     pub fn get_target(&self) -> Target {
         Target { aircraft: self.aircraft, actuator: self.spec.action.get_actuator() }
+    }
+}
+
+/// One aircraft's requests that got 429 or 503, by their index in the batch.
+#[derive(Clone, Default)]
+pub struct FailedRequests(BTreeMap<usize, SubmitRequest>);
+
+impl FailedRequests {
+    /// Yields the earlier ones that `request`, at `index`, replaces.
+    fn iter_overtaken(&self, index: usize, request: &SubmitRequest) -> impl Iterator<Item = (&usize, &SubmitRequest)> {
+        let (action, issued_at_ms) = (request.spec.action, request.issued_at_ms);
+        self.0.range(..index).filter(move |(_, earlier)| earlier.is_replaced_by(action, issued_at_ms))
+    }
+
+    pub fn list_overtaken_ids(&self, index: usize, request: &SubmitRequest) -> Vec<CommandId> {
+        self.iter_overtaken(index, request)
+            .take(MAX_OVERTAKEN_IDS - request.batch_order.overtaken_ids.len())
+            .map(|(_, earlier)| earlier.spec.id.clone())
+            .collect()
+    }
+
+    pub fn add_overtaken_ids(&self, index: usize, request: &mut SubmitRequest) {
+        let ids = self.list_overtaken_ids(index, request);
+        request.batch_order.overtaken_ids.extend(ids);
+    }
+
+    pub fn observe_status(&mut self, index: usize, request: SubmitRequest, status: u16) {
+        match status {
+            429 | 503 => _ = self.0.insert(index, request),
+            // It has stored their IDs, now or in an earlier attempt. A fuel cut may instead be an unrelated retry.
+            200 if request.spec.action.is_repeatable() => {
+                for overtaken_index in Vec::from_iter(self.iter_overtaken(index, &request).map(|(&index, _)| index)) {
+                    self.0.remove(&overtaken_index);
+                }
+            }
+            _ => {}
+        }
     }
 }
 
@@ -173,6 +232,8 @@ pub enum Reply {
     /// JSON.
     Change(String),
     Settings(SettingValues),
+    /// The results of a submission and of its [`Successors`].
+    Sequence(Vec<Result<Reply, ApiError>>),
 }
 
 impl Reply {

@@ -149,6 +149,8 @@ impl Client {
             slot_policy: SlotPolicy::Wait,
             interface: Interface::Http,
             batch_order: Default::default(),
+            successors: None,
+            generated_under: None,
         };
         self.unanswered.push(attempt);
         Some((RequestId(Some(request.spec.id.clone())), Operation::Submit(request), event))

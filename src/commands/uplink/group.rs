@@ -140,7 +140,8 @@ fn prepare_groups(
                 request: BatchCommand::new(aircraft, request),
             });
         }
-        groups.push((client, members));
+        // The IDs start with only the first gateway's prefix.
+        groups.push((client.with_id_prefix(issue.id_prefix.take()), members));
     }
     Ok(groups)
 }

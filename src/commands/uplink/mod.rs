@@ -61,6 +61,8 @@ struct Issue {
     timeout: Duration,
     /// Whether the operator chose the ID.
     may_be_retry: bool,
+    /// That of the gateway which has dated the request, unless it may be a retry.
+    id_prefix: Option<String>,
     is_group: bool,
     is_json: bool,
 }
@@ -74,8 +76,9 @@ impl Issue {
             let max_query_ms = if is_setting { self.request.get_ttl_ms().unwrap_or(0) / 4 } else { 0 };
             let info = client.refine_gateway_info(self.time, Duration::from_millis(max_query_ms.into()))?;
             self.request.issued_at_ms = Some(info.time_unix_ms);
+            self.id_prefix = info.get_id_prefix(aircraft).filter(|_| !self.may_be_retry).map(String::from);
             if self.request.id.is_empty() {
-                self.request.id = generate_command_id(info.get_id_prefix(aircraft).unwrap_or_default());
+                self.request.id = generate_command_id(self.id_prefix.as_deref().unwrap_or_default());
                 if self.is_group {
                     self.request.id += &format!("-{AIRCRAFT_PLACEHOLDER}");
                 }
@@ -126,7 +129,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
         confirm_hazard(&aircraft.to_string(), action.get_name())?;
     }
     let (may_be_retry, request) = (id.is_some(), CommandRequest { id: id.unwrap_or_default(), ..request });
-    let issue = Issue { request, time: Instant::now(), timeout, may_be_retry, is_group, is_json };
+    let issue = Issue { request, time: Instant::now(), timeout, may_be_retry, id_prefix: None, is_group, is_json };
     if may_be_retry {
         issue.print_id();
     }

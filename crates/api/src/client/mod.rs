@@ -22,7 +22,10 @@ use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 
 pub use self::discovery::{DiscoveredGateway, refresh_aircraft};
-use crate::{BatchCommand, BatchReply, BatchRequest, BatchResult, Command, CommandRequest, ErrorBody, GatewayInfo};
+use crate::{
+    BatchCommand, BatchReply, BatchRequest, BatchResult, Command, CommandRequest, ErrorBody, GatewayInfo,
+    ID_PREFIX_HEADER,
+};
 
 /// How long the gateway may take beyond the time for which a request asks it to wait.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,6 +71,8 @@ pub struct Client {
     token: Option<String>,
     /// `/gateways/INDEX` for a client of one gateway alone, and otherwise empty.
     scope: String,
+    /// The value of [`ID_PREFIX_HEADER`].
+    id_prefix: Option<String>,
 }
 
 impl Client {
@@ -105,7 +110,13 @@ impl Client {
             urls: Arc::new(Mutex::new(urls.trim_matches([',', ' ']).split(',').map(normalize_url).collect())),
             token: token.map(|token| token.trim().to_owned()),
             scope: String::new(),
+            id_prefix: None,
         }
+    }
+
+    /// Returns a client whose batches say that none of their IDs was sent before the gateway had `id_prefix`.
+    pub fn with_id_prefix(self, id_prefix: Option<String>) -> Self {
+        Self { id_prefix, ..self }
     }
 
     /// Returns the gateway's description, with its Unix time at `instant` or an earlier one, and learns the other replicas'
@@ -280,6 +291,9 @@ impl Client {
         let mut builder = Request::builder().method(method).uri(format!("{url}{}{path}", self.scope));
         if let Some(token) = &self.token {
             builder = builder.header("authorization", format!("Bearer {token}"));
+        }
+        if let Some(id_prefix) = &self.id_prefix {
+            builder = builder.header(ID_PREFIX_HEADER, id_prefix);
         }
         let body = body.map(|body| serde_json::to_string(body).expect("a request has string keys"));
         let request = builder.header("content-type", "application/json").body(body.unwrap_or_default());

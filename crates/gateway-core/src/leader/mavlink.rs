@@ -89,6 +89,8 @@ impl<R: Requester> Leader<R> {
                 slot_policy: SlotPolicy::Reject,
                 interface: Interface::Mavlink,
                 batch_order: Default::default(),
+                successors: None,
+                generated_under: None,
             },
         };
         if attempt.hold_cause.is_none() {

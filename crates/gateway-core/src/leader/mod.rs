@@ -14,6 +14,7 @@ mod mavlink;
 mod overtaken_ids;
 mod recovery;
 mod requests;
+mod sequences;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ use self::commit::Committer;
 pub use self::detached::DetachedPoll;
 pub use self::recovery::RECOVERY_TIMEOUT_NS;
 use self::recovery::RecoveryState;
+use self::sequences::{Recipient, Sequence};
 use crate::Time;
 use crate::events::AlertLatch;
 use crate::journal::{Change, Journal, StoredValue, Transaction, ValueEdit};
@@ -160,8 +162,9 @@ pub struct Leader<R> {
     gap_indexes: BTreeSet<usize>,
     /// Of the commands that this leader has accepted, and that have no committed outcome.
     accepted_ids: BTreeSet<CommandId>,
-    admission: Admission<R>,
-    committer: Committer<R>,
+    admission: Admission<Recipient<R>>,
+    committer: Committer<Recipient<R>>,
+    sequences: BTreeMap<u64, Sequence<R>>,
     interpreter: Interpreter,
     write_failure: Option<String>,
     outbox: Outbox,
@@ -188,6 +191,7 @@ impl<R: Requester> Leader<R> {
             accepted_ids: BTreeSet::new(),
             admission: Admission::default(),
             committer,
+            sequences: BTreeMap::new(),
             write_failure: None,
             outbox: Outbox::default(),
             outputs: VecDeque::new(),

@@ -10,7 +10,8 @@ use gerrow_mavlink::LeaderResponse;
 use gerrow_record::{CommandId, Process, ProcessSet};
 
 use super::admission::{Attempt, HoldCause, MAX_PARKED_REQUESTS, Priority, Request};
-use super::{Context, Leader, Output, Requester, UplinkNode};
+use super::sequences::Recipient;
+use super::{Context, Leader, Requester, UplinkNode};
 use crate::journal::{Applied, Change, Committed, ValueEdit};
 use crate::operation::{Operation, Reply, Target};
 
@@ -38,11 +39,16 @@ impl Progress {
 
 impl<R: Requester> Leader<R> {
     /// A submission waits for its turn in [`Self::poll`]. Any other request is performed at once.
-    pub fn handle_request(&mut self, context: &mut Context<impl UplinkNode>, operation: Operation, requester: R) {
+    pub fn handle_request(&mut self, context: &mut Context<impl UplinkNode>, mut operation: Operation, requester: R) {
         operation.get_target().into_iter().for_each(|target| self.expedite_first_poll(target.aircraft));
-        let request = Request::new(operation, requester, context.now.monotonic_ns);
+        if let Operation::Submit(first) = &mut operation
+            && let Some(successors) = first.successors.take()
+        {
+            return self.start_sequence(context, first.clone(), *successors, requester);
+        }
+        let request = Request::new(operation, Recipient::Client(requester), context.now.monotonic_ns);
         match self.admit_request(&request, context.now.monotonic_ns) {
-            Err(error) => self.outputs.push_back(Output::Reply(request.requester, Err(error))),
+            Err(error) => self.send_reply(request.requester, Err(error), context.now.monotonic_ns),
             Ok(()) if request.operation.find_submitted_action().is_some() => self.admission.push_arrival(request),
             Ok(()) => drop(self.advance_request(context, request)),
         }
@@ -54,7 +60,7 @@ impl<R: Requester> Leader<R> {
         self.accepted_ids.contains(id)
     }
 
-    fn admit_request(&mut self, request: &Request<R>, now_ns: i64) -> Result<(), ApiError> {
+    pub(super) fn admit_request(&mut self, request: &Request<Recipient<R>>, now_ns: i64) -> Result<(), ApiError> {
         let target = match request.operation {
             ref operation
                 if operation.find_submitted_action().is_some()
@@ -83,10 +89,10 @@ impl<R: Requester> Leader<R> {
         for request in self.admission.take_due_queue(self.is_saturated(), now_ns).into_iter().flatten() {
             let Attempt { hold_cause, due_ns, has_written, .. } = request.attempt;
             let actuator = request.operation.get_target().map_or(Process::GATEWAY, |target| target.actuator);
-            if hold_cause.is_some() && !has_written && request.requester.has_withdrawn() {
+            if hold_cause.is_some() && !has_written && self.has_withdrawn(&request.requester) {
                 let message =
                     "nothing was stored: the client closed its side of the connection while the request was held";
-                self.outputs.push_back(Output::Reply(request.requester, Err(ApiError::Unavailable(message.into()))));
+                self.send_reply(request.requester, Err(ApiError::Unavailable(message.into())), now_ns);
             } else if due_ns > now_ns {
                 self.admission.push_request(request);
             } else if hold_cause == Some(HoldCause::Slot)
@@ -110,20 +116,26 @@ impl<R: Requester> Leader<R> {
     fn advance_request(
         &mut self,
         context: &mut Context<impl UplinkNode>,
-        mut request: Request<R>,
+        mut request: Request<Recipient<R>>,
     ) -> Option<HoldCause> {
+        let now_ns = context.now.monotonic_ns;
         match self.perform_operation(context, &request.operation, request.attempt) {
-            Ok(Progress::Done(reply)) => self.outputs.push_back(Output::Reply(request.requester, Ok(*reply))),
-            Err(error) => self.outputs.push_back(Output::Reply(request.requester, Err(error))),
+            Ok(Progress::Done(reply)) => self.send_reply(request.requester, Ok(*reply), now_ns),
+            Err(error) => self.send_reply(request.requester, Err(error), now_ns),
             Ok(Progress::Written(id)) => {
                 request.attempt.has_written = true;
+                self.release_successor(&request.requester, true, now_ns);
                 self.committer.park_request(&id, request);
             }
-            Ok(Progress::Parked(id)) => self.committer.park_request(&id, request),
+            Ok(Progress::Parked(id)) => {
+                // The write may be that of another command with the same ID.
+                self.release_successor(&request.requester, false, now_ns);
+                self.committer.park_request(&id, request);
+            }
             Ok(Progress::Editing(edit)) => self.committer.add_edit(edit, Some(request.requester)),
             Ok(Progress::Publishing(key, response)) => self.committer.hold_response(&key, request.requester, response),
             Ok(Progress::Held(cause)) => {
-                self.admission.hold_request(request, cause, context.now.monotonic_ns);
+                self.admission.hold_request(request, cause, now_ns);
                 return Some(cause);
             }
         }
@@ -225,30 +237,32 @@ impl<R: Requester> Leader<R> {
                 self.admission.wake_queue(command.aircraft, context.now.monotonic_ns);
             }
         }
-        let batch = self.committer.finish_commit(context.now)?;
+        let (batch, now_ns) = (self.committer.finish_commit(context.now)?, context.now.monotonic_ns);
         batch.datagrams.into_iter().for_each(|datagram| self.release_datagram(context, datagram));
         for (requester, &has_effect) in batch.edit_requesters.into_iter().zip(&applied.edit_results) {
-            self.outputs.extend(requester.map(|requester| Output::Reply(requester, Ok(Reply::Edited(has_effect)))));
+            if let Some(requester) = requester {
+                self.send_reply(requester, Ok(Reply::Edited(has_effect)), now_ns);
+            }
         }
         for (requester, response) in batch.responses {
-            self.outputs.push_back(Output::Reply(requester, Ok(Reply::Mavlink(response))));
+            self.send_reply(requester, Ok(Reply::Mavlink(response)), now_ns);
         }
         let rows = BTreeMap::from_iter(applied.commands.iter().map(|Committed { command, .. }| (&command.id, command)));
         for request in batch.requests {
             if let Some(row) = self.find_written_row(&request, &rows) {
-                self.outputs.push_back(Output::Reply(request.requester, Ok(Reply::Written(row.clone()))));
+                self.send_reply(request.requester, Ok(Reply::Written(row.clone())), now_ns);
             } else {
                 self.advance_request(context, request);
                 self.poll_after_submissions(context);
             }
         }
-        Some(context.now.monotonic_ns - batch.start_ns)
+        Some(now_ns - batch.start_ns)
     }
 
     /// Returns the one of the just committed `rows` that the submission `request` has written, and would now find.
     fn find_written_row<'a>(
         &self,
-        request: &Request<R>,
+        request: &Request<Recipient<R>>,
         rows: &BTreeMap<&CommandId, &'a Command>,
     ) -> Option<&'a Command> {
         let Operation::Submit(submission) = &request.operation else { return None };
@@ -272,7 +286,7 @@ impl<R: Requester> Leader<R> {
                 context.nodes[index].borrow_mut().cancel_command(&request.spec.id, None);
                 self.poll_node(context, index);
             }
-            self.outputs.push_back(Output::Reply(requester, Err(describe_pending_write(cause))));
+            self.send_reply(requester, Err(describe_pending_write(cause)), context.now.monotonic_ns);
         }
     }
 

@@ -39,6 +39,8 @@ impl SubmitRequest {
             slot_policy: SlotPolicy::Wait,
             interface: Interface::Http,
             batch_order: Default::default(),
+            successors: None,
+            generated_under: None,
         })
     }
 
@@ -116,7 +118,9 @@ impl<R: Requester> Leader<R> {
             return Err(ApiError::Unavailable(message));
         }
 
-        let is_new_id = context.journal.is_generated_under(id, self.config.journal_id);
+        let journal_id = self.config.journal_id;
+        let is_new_id =
+            context.journal.is_generated_under(id, journal_id) || request.generated_under == Some(journal_id);
         let awaits_other_aircraft = !(is_new_id || request.is_id_scoped() || request.spec.action.is_protective());
         let is_recovering = || {
             self.is_recovering(context, Some(target))
@@ -160,7 +164,7 @@ impl<R: Requester> Leader<R> {
     }
 
     /// An uncommitted write counts, since it commits before any later one.
-    fn is_id_stored(
+    pub(super) fn is_id_stored(
         &self,
         context: &Context<impl UplinkNode>,
         id: &CommandId,

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use gerrow_api::{ApiError, Command};
-use gerrow_gateway_core::operation::{Operation, Reply, SubmitRequest, Target};
+use gerrow_gateway_core::operation::{Operation, Reply, SubmitRequest, Successors, Target};
 use gerrow_journal::inbox::Withdrawal;
 use gerrow_journal::read_unix_time_ms;
 use gerrow_record::{CommandId, CommandState, Process};
@@ -41,6 +42,40 @@ impl Gateway {
         let outcomes = self.subscribe_outcomes(request.aircraft);
         let operation = Operation::Submit(SubmitRequest { received_at_ms, operator: operator.name.clone(), ..request });
         Ok(WatchedCommand { command: self.write_command(operation, withdrawal).await?, outcomes })
+    }
+
+    /// Like [`Self::submit_request`] for each of one aircraft's `requests`, in one call of the leader. There must be one, and
+    /// `operator` must have the rights for all.
+    pub(crate) async fn submit_sequence(
+        &self,
+        requests: Vec<SubmitRequest>,
+        operator: &Operator,
+        arrival_time: Instant,
+        withdrawal: &Withdrawal,
+    ) -> Vec<Result<WatchedCommand, ApiError>> {
+        let subscriptions = Vec::from_iter(requests.iter().map(|request| self.subscribe_outcomes(request.aircraft)));
+        let call = async {
+            self.0.group.wait_for_common_clock().await?;
+            let received_at_ms = read_unix_time_ms().saturating_sub(arrival_time.elapsed().as_millis() as u64);
+            let complete_request =
+                |request| SubmitRequest { received_at_ms, operator: operator.name.clone(), ..request };
+            let mut requests = Vec::from_iter(requests.into_iter().map(complete_request));
+            let first = requests.remove(0);
+            let successors = Some(Box::new(Successors { requests, is_repeated: false }));
+            let operation = Operation::Submit(SubmitRequest { successors, ..first });
+            self.0.group.call_leader_for_client(operation, withdrawal).await
+        };
+        let mut results = match call.await {
+            Ok(Reply::Sequence(results)) => results,
+            Err(error @ ApiError::Unavailable(_)) => vec![Err(error); subscriptions.len()],
+            // A leader of an earlier build has performed only the first.
+            result => vec![result],
+        };
+        results.resize(subscriptions.len(), Err(SubmitRequest::describe_missing_predecessor()));
+        let watch_command = async |(result, outcomes): (Result<Reply, ApiError>, _)| {
+            Ok(WatchedCommand { command: self.confirm_reply(result?).await?, outcomes })
+        };
+        join_all(results.into_iter().zip(subscriptions).map(watch_command)).await
     }
 
     fn subscribe_outcomes(&self, aircraft: u32) -> Option<broadcast::Receiver<Arc<Command>>> {
@@ -135,7 +170,11 @@ impl Gateway {
         operation: Operation,
         withdrawal: &Withdrawal,
     ) -> Result<Command, ApiError> {
-        match self.0.group.call_leader_for_client(operation, withdrawal).await? {
+        self.confirm_reply(self.0.group.call_leader_for_client(operation, withdrawal).await?).await
+    }
+
+    async fn confirm_reply(&self, reply: Reply) -> Result<Command, ApiError> {
+        match reply {
             Reply::Found(command) if !command.state.is_final() => {
                 // A repeated call finds its own write, so no error may say that nothing was stored.
                 let row = self.find_row(&command.id, None).await.map_err(ApiError::report_unknown_result)?;

@@ -7,12 +7,12 @@ use axum::Json;
 use axum::extract::{Extension, Request, State};
 use futures_util::future::join_all;
 use gerrow_api::{
-    ApiError, BatchCommand, BatchReply, BatchRequest, BatchResult, CommandRequest, ErrorBody, MAX_BATCH_BYTES,
-    MAX_BATCH_COMMANDS,
+    ApiError, BatchCommand, BatchReply, BatchRequest, BatchResult, CommandRequest, ErrorBody, ID_PREFIX_HEADER,
+    MAX_BATCH_BYTES, MAX_BATCH_COMMANDS,
 };
-use gerrow_gateway_core::operation::{BatchOrder, MAX_OVERTAKEN_IDS, SubmitRequest};
+use gerrow_gateway_core::operation::{BatchOrder, FailedRequests, SubmitRequest};
 use gerrow_journal::inbox::Withdrawal;
-use gerrow_record::{CommandId, CommandSpec};
+use gerrow_record::CommandSpec;
 use gerrow_uplink::is_replacement;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -27,6 +27,8 @@ use crate::operators::{Operator, Rights};
 pub const PATH: &str = "/v1/commands";
 /// The most submissions of one aircraft that wait for a commit together.
 const MAX_WINDOW_SIZE: usize = 16;
+/// Bounds the size of a message between replicas, and the work that it causes at once.
+const MAX_SEQUENCE_LENGTH: usize = 512;
 /// How long after a batch's arrival its commands may be held, if a protective command of their aircraft follows them.
 const MAX_PROTECTIVE_DELAY: Duration = Duration::from_millis(500);
 
@@ -58,7 +60,9 @@ impl RawBatch {
 /// Each has the result that its own submission would have. Those of one aircraft are submitted in their order. After a
 /// timeout, or a result with status 429 or 503, send the same IDs and bodies again.
 #[utoipa::path(post, path = "/v1/commands", request_body = BatchRequest,
-    params(WaitQuery, ("Prefer" = Option<String>, Header, description = "With `wait=0`, a full queue gives 429 at once")),
+    params(WaitQuery, ("Prefer" = Option<String>, Header, description = "With `wait=0`, a full queue gives 429 at once"),
+        ("Gerrow-Id-Prefix" = Option<String>, Header,
+            description = "The `id_prefix` from before any of these IDs was first sent. While it is current, they count as generated")),
     responses(
         (status = 200, description = "One result for each command, in their order", body = BatchReply),
         (status = 400, description = "The body is no list of commands, or is too large; nothing was submitted", body = ErrorBody),
@@ -72,6 +76,8 @@ pub async fn submit_batch(
 ) -> Reply<BatchReply> {
     operator.require_rights(Rights::Command, "a batch")?;
     let slot_policy = get_slot_policy(request.headers());
+    let id_prefix = request.headers().get(ID_PREFIX_HEADER).and_then(|value| value.to_str().ok());
+    let generated_under = id_prefix.and_then(|prefix| prefix.strip_suffix('-')?.parse().ok());
     let commands = RawBatch::parse_body(&read_body(request.into_body(), MAX_BATCH_BYTES).await?)?.parse_commands();
     let timeout = query?.get_timeout()?;
     let names = Vec::from_iter(commands.iter().flatten().map(|command| &command.aircraft));
@@ -80,7 +86,9 @@ pub async fn submit_batch(
     for (index, command) in commands.into_iter().enumerate() {
         let request = command.and_then(|command| {
             let (name, request): (_, CommandRequest) = command.into();
-            Ok(SubmitRequest { slot_policy, ..SubmitRequest::parse(resolve_in_roster(&roster, &name)?, &request)? })
+            let request = SubmitRequest::parse(resolve_in_roster(&roster, &name)?, &request)?;
+            operator.authorize_action(request.spec.action)?;
+            Ok(SubmitRequest { slot_policy, generated_under, ..request })
         });
         match request {
             Ok(request) => queues.entry(request.aircraft).or_default().push_back((index, request)),
@@ -116,40 +124,19 @@ fn link_successors(queue: &mut VecDeque<(usize, SubmitRequest)>) {
     }
 }
 
-/// One aircraft's requests that got 429 or 503, by their index in the batch.
-#[derive(Default)]
-struct FailedRequests(BTreeMap<usize, SubmitRequest>);
-
-impl FailedRequests {
-    /// Yields the earlier ones that `request`, at `index`, replaces.
-    fn iter_overtaken(&self, index: usize, request: &SubmitRequest) -> impl Iterator<Item = (&usize, &SubmitRequest)> {
-        let (action, issued_at_ms) = (request.spec.action, request.issued_at_ms);
-        self.0.range(..index).filter(move |(_, earlier)| earlier.is_replaced_by(action, issued_at_ms))
-    }
-
-    fn list_overtaken_ids(&self, index: usize, request: &SubmitRequest) -> Vec<CommandId> {
-        self.iter_overtaken(index, request)
-            .take(MAX_OVERTAKEN_IDS)
-            .map(|(_, earlier)| earlier.spec.id.clone())
-            .collect()
-    }
-
-    fn observe_status(&mut self, index: usize, request: SubmitRequest, status: u16) {
-        match status {
-            429 | 503 => _ = self.0.insert(index, request),
-            // It has stored their IDs, now or in an earlier attempt. A fuel cut may instead be an unrelated retry.
-            200 if request.spec.action.is_repeatable() => {
-                for overtaken_index in Vec::from_iter(self.iter_overtaken(index, &request).map(|(&index, _)| index)) {
-                    self.0.remove(&overtaken_index);
-                }
-            }
-            _ => {}
-        }
-    }
+/// Removes the requests that go to the leader together, and returns whether they are a sequence. Otherwise they are a window.
+fn take_next_requests(
+    queue: &mut VecDeque<(usize, SubmitRequest)>,
+    window_size: usize,
+) -> (Vec<(usize, SubmitRequest)>, bool) {
+    let protective_index = queue.iter().rposition(|(_, request)| request.spec.action.is_protective());
+    let sequence_length = protective_index.filter(|&index| index > 0).map(|index| MAX_SEQUENCE_LENGTH.min(index + 1));
+    (queue.drain(..sequence_length.unwrap_or(window_size.min(queue.len()))).collect(), sequence_length.is_some())
 }
 
-/// Submits one aircraft's commands, each with its index in the batch. They go in windows, so that they share commits. A
-/// command that is held or fails ends its window, and the next is smaller, since each attempt counts against the rate limit.
+/// Submits one aircraft's commands, each with its index in the batch. Up to the last protective one they go in sequences,
+/// which the leader orders. The others go in windows, so that they share commits and each has its own hold. A command that
+/// is held or fails ends its window, and the next is smaller, since each attempt counts against the rate limit.
 async fn submit_queue(
     gateway: Gateway,
     mut queue: VecDeque<(usize, SubmitRequest)>,
@@ -161,23 +148,31 @@ async fn submit_queue(
     let mut failed_requests = FailedRequests::default();
     link_successors(&mut queue);
     while !queue.is_empty() {
-        let window = Vec::from_iter(queue.drain(..window_size.min(queue.len())));
-        let submissions = window.iter().enumerate().map(|(window_index, (index, request))| {
+        let (window, is_sequence) = take_next_requests(&mut queue, window_size);
+        let requests = Vec::from_iter(window.iter().enumerate().map(|(window_index, (index, request))| {
             let mut request = request.clone();
-            request.batch_order.overtaken_ids = failed_requests.list_overtaken_ids(*index, &request);
+            failed_requests.add_overtaken_ids(*index, &mut request);
             let BatchOrder { predecessor_ids, protective_waiter, .. } = &mut *request.batch_order;
-            predecessor_ids.extend(window[..window_index].iter().map(|(_, earlier)| earlier.spec.id.clone()));
+            if !is_sequence {
+                predecessor_ids.extend(window[..window_index].iter().map(|(_, earlier)| earlier.spec.id.clone()));
+            }
             if let Some((_, max_hold)) = protective_waiter {
                 *max_hold = max_hold.saturating_sub(arrival_time.elapsed());
             }
-            gateway.submit_request(request, &operator, arrival_time, &withdrawal)
-        });
-        let results = join_all(submissions).await;
+            request
+        }));
+        let results = if is_sequence {
+            gateway.submit_sequence(requests, &operator, arrival_time, &withdrawal).await
+        } else {
+            let submit_request = |request| gateway.submit_request(request, &operator, arrival_time, &withdrawal);
+            join_all(requests.into_iter().map(submit_request)).await
+        };
         let accepted_count = results.iter().filter(|result| result.is_ok()).count();
         window_size = (2 * accepted_count).clamp(1, MAX_WINDOW_SIZE);
-        for ((index, request), submitted) in window.into_iter().zip(results).rev() {
+        let mut unsubmitted = Vec::new();
+        for ((index, request), submitted) in window.into_iter().zip(results) {
             if submitted.as_ref().err() == Some(&SubmitRequest::describe_missing_predecessor()) {
-                queue.push_front((index, request));
+                unsubmitted.push((index, request));
                 continue;
             }
             failed_requests.observe_status(
@@ -190,12 +185,15 @@ async fn submit_queue(
                 (index, BatchResult::from(result))
             });
         }
+        unsubmitted.into_iter().rev().for_each(|element| queue.push_front(element));
     }
     join_all(waits).await
 }
 
 #[cfg(test)]
 mod tests {
+    use gerrow_record::CommandId;
+
     use super::*;
 
     /// Bugs 933 and 1260.

@@ -31,7 +31,7 @@ use anyhow::Result;
 pub use bootstrap::request_bootstrap;
 pub use connection::{AuthenticationFailure, Connection, GatewayService};
 use gerrow_api::{ApiError, ReplicaHealth, ReplicaState};
-use gerrow_gateway_core::operation::{Operation, Reply};
+use gerrow_gateway_core::operation::{Operation, Reply, SubmitRequest};
 use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_runtime::clock::read_monotonic_ns;
 pub use membership::{CurrentLink, MemberId, Membership, ReplicaLink};
@@ -332,7 +332,7 @@ impl Group {
     /// Like [`Self::call_leader`]. Neither this replica nor the leader holds the request once `withdrawal` is set.
     pub async fn call_leader_for_client(
         &self,
-        operation: Operation,
+        mut operation: Operation,
         withdrawal: &Withdrawal,
     ) -> Result<Reply, ApiError> {
         let mut leader = self.wait_for_leader().await?;
@@ -369,7 +369,12 @@ impl Group {
                 }
                 sleep(CALL_RETRY_INTERVAL).await;
                 leader = self.wait_for_leader().await.map_err(ApiError::report_unknown_result)?;
-                if withdrawal.is_set() {
+                // The same leader may still be performing a sequence, and two runs of it would mix their order.
+                let mut may_overlap = false;
+                if let Operation::Submit(SubmitRequest { successors: Some(successors), .. }) = &mut operation {
+                    (successors.is_repeated, may_overlap) = (true, unanswered_leader == Some(leader));
+                }
+                if withdrawal.is_set() || may_overlap {
                     return Err(ApiError::report_unknown_result("the connection to the leader was interrupted"));
                 }
             }

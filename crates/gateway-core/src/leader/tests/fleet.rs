@@ -16,7 +16,7 @@ use gerrow_uplink::{CommandRecord, JournalId, JournalIdentity, JournalSummary, S
 use crate::events::AlertLatch;
 use crate::journal::{Applied, Change, Committed, Journal, Transaction, ValueEdit};
 use crate::leader::{Context, Leader, LeaderConfig, Output, Requester};
-use crate::operation::{BatchOrder, Operation, Reply, SubmitRequest};
+use crate::operation::{BatchOrder, Operation, Reply, SubmitRequest, Successors};
 use crate::test_support::MockAircraft;
 use crate::{MILLISECOND_NS, Time};
 
@@ -32,6 +32,11 @@ pub struct Call {
 impl Call {
     pub fn take_reply(&self) -> Option<Result<Reply, ApiError>> {
         self.reply.take()
+    }
+
+    pub fn take_sequence_statuses(&self) -> Option<Vec<u16>> {
+        let Ok(Reply::Sequence(results)) = self.take_reply()? else { panic!("the reply is no sequence") };
+        Some(results.into_iter().map(|result| result.map_or_else(|error| error.get_status(), |_| 200)).collect())
     }
 
     pub fn take_status(&self) -> Option<u16> {
@@ -182,6 +187,17 @@ impl TestFleet {
     }
 
     pub fn submit_in_batch(&mut self, aircraft: u32, id: &str, action: CommandAction, batch_order: BatchOrder) -> Call {
+        let request = SubmitRequest { batch_order: Box::new(batch_order), ..self.create_request(aircraft, id, action) };
+        self.send_request(Operation::Submit(request))
+    }
+
+    pub fn submit_sequence(&mut self, mut requests: Vec<SubmitRequest>, is_repeated: bool) -> Call {
+        let first = requests.remove(0);
+        let successors = Some(Box::new(Successors { requests, is_repeated }));
+        self.send_request(Operation::Submit(SubmitRequest { successors, ..first }))
+    }
+
+    pub fn create_request(&self, aircraft: u32, id: &str, action: CommandAction) -> SubmitRequest {
         let value = action.is_repeatable().then_some(180.0);
         let request = CommandRequest {
             id: id.into(),
@@ -189,12 +205,7 @@ impl TestFleet {
             value: value.into(),
             ..CommandRequest::default()
         };
-        let request = SubmitRequest {
-            batch_order: Box::new(batch_order),
-            received_at_ms: self.now.get_unix_ms(),
-            ..SubmitRequest::parse(aircraft, &request).unwrap()
-        };
-        self.send_request(Operation::Submit(request))
+        SubmitRequest { received_at_ms: self.now.get_unix_ms(), ..SubmitRequest::parse(aircraft, &request).unwrap() }
     }
 
     /// Stores the row of an earlier boot, which the uplink can't confirm.

@@ -1,4 +1,5 @@
 mod fleet;
+mod sequences;
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use gerrow_record::{Process, RejectionCause};
 use gerrow_uplink::JournalId;
 
 use self::fleet::{JOURNAL_ID, TestFleet};
-use crate::operation::{BatchOrder, MAX_OVERTAKEN_IDS, Operation, Reply, Target};
+use crate::operation::{BatchOrder, MAX_OVERTAKEN_IDS, Operation, Reply, SubmitRequest, Target};
 
 const EARLIER_JOURNAL_ID: JournalId = JournalId(6);
 
@@ -72,6 +73,19 @@ fn only_the_current_prefix_passes_a_gap_and_the_aircraft_is_listed_as_incomplete
     fleet.unreachable_process = None;
     fleet.run_for_ms(5000);
     assert!(list_incomplete_aircraft(&mut fleet, None).is_empty());
+}
+
+/// Bug 1269.
+#[test]
+fn id_that_is_declared_as_generated_passes_a_gap_only_under_the_current_journal_id() {
+    let mut fleet = TestFleet::new(1);
+    fleet.unreachable_process = Some((0, Process::CARGO));
+    let calls = [("current", JOURNAL_ID), ("earlier", EARLIER_JOURNAL_ID)].map(|(id, journal_id)| {
+        let request = SubmitRequest { generated_under: Some(journal_id), ..fleet.create_request(0, id, RELEASE_CARGO) };
+        fleet.send_request(Operation::Submit(request))
+    });
+    fleet.run_for_ms(5500);
+    assert_eq!(calls.map(|call| call.take_status()), [Some(200), Some(503)]);
 }
 
 /// Bugs 130 and 632.

@@ -36,7 +36,7 @@ const STREAM_WINDOW_BYTES: u32 = CONNECTION_WINDOW_BYTES / (MAX_CONNECTIONS as u
 /// An event stream can have a whole history to send. This much fills the queue of a link of 1 Mbit/s for 0.5 s.
 const EVENT_WINDOW_BYTES: u32 = 64 << 10;
 /// The others belong to the client's connection, or carry its token.
-const FORWARDED_HEADERS: [&str; 3] = ["content-type", "last-event-id", "prefer"];
+const FORWARDED_HEADERS: [&str; 4] = ["content-type", "last-event-id", "prefer", gerrow_api::ID_PREFIX_HEADER];
 
 #[derive(Clone)]
 struct Senders {
