@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from launcher import CreateFleet, Fleet, Machine, Topology, require_setup, wait_until
-from launcher.changes import apply_fleet_file, change_topology
+from launcher.changes import apply_fleet_file, change_topology, run_change
 from launcher.traffic import send_steady_commands
 
 TOPOLOGY = Topology(aircraft_count=3, onboard_count=6, ground_count=1, has_airframe_host=True)
@@ -118,6 +118,7 @@ def test_check_refuses_a_record_without_an_added_host(start_fleet: CreateFleet) 
 @pytest.mark.open_bug(1289)
 def test_check_passes_a_record_that_begins_after_a_retirement(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1))
+    run_change(fleet, "park", "1")
     change_topology(fleet, replace(fleet.topology, fleet_settings={"retired_aircraft": [1]}))
     fleet.stop_machines()
     shutil.rmtree(fleet.machines[0].directory / "record")
