@@ -266,16 +266,12 @@ def test_combined_load_does_not_delay_the_slowest_probe(start_fleet: CreateFleet
     assert max(itertools.chain(*delays_s)) <= MAX_DELAY_S
 
 
-@pytest.mark.open_bug(1525)
-@pytest.mark.intermittent
 def test_readers_at_the_connection_limit_delay_no_fuel_cut_or_cancellation(start_fleet: CreateFleet) -> None:
     measurement = measure_under_load(start_fleet(TOPOLOGY), READER_LOAD)
     measurement.assert_usual_delay()
     measurement.assert_results()
 
 
-@pytest.mark.open_bug(1527)
-@pytest.mark.intermittent
 def test_connections_past_the_limit_get_503_and_displace_no_fuel_cut(start_fleet: CreateFleet) -> None:
     """The pause makes the gateway accept a fuel cut and 100 later connections in one burst."""
     fleet = start_fleet(Topology())

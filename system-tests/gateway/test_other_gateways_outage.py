@@ -34,7 +34,6 @@ def test_group_fuel_cut_reaches_the_aircraft_of_a_working_gateway(
     assert states == ["executed"] * 2, result.stdout + result.stderr
 
 
-@pytest.mark.open_bug(1522)
 def test_cancellation_does_not_wait_for_a_paused_third_gateway(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology(aircraft_count=3, onboard_count=1, ground_count=3, gateway_count=3))
     with fleet.get_process("actuator:cargo", 2).pause():
@@ -48,7 +47,6 @@ def test_cancellation_does_not_wait_for_a_paused_third_gateway(start_fleet: Crea
     assert duration_s < 0.5
 
 
-@pytest.mark.open_bug(1522)
 def test_fuel_cut_does_not_wait_for_the_owner_of_another_aircraft_in_its_batch(start_fleet: CreateFleet) -> None:
     """The fleet has no aircraft 7."""
     fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=2, gateway_count=2))

@@ -12,6 +12,7 @@ mod fleet;
 mod forwarding;
 mod history;
 mod operators;
+mod read_queue;
 mod refusal;
 mod routes;
 mod stream_runtime;
@@ -38,7 +39,7 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 
 use crate::Gateway;
@@ -103,7 +104,7 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
     let reserved_permits = Arc::new(Semaphore::new(RESERVED_CONNECTION_COUNT));
     // Each connection holds a clone of its address's counter.
     let mut peers = HashMap::<IpAddr, Arc<()>>::new();
-    let mut refusals = VecDeque::<JoinHandle<()>>::new();
+    let mut refusals = VecDeque::<(watch::Sender<()>, JoinHandle<()>)>::new();
     loop {
         let Ok((stream, address)) = listener.accept().await else {
             // Most likely out of file descriptors, so wait for connections to close.
@@ -116,21 +117,24 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
         let is_within_share = ip.is_loopback() || Arc::strong_count(counter) <= MAX_PEER_CONNECTIONS;
         let Some(permit) = permits.clone().try_acquire_owned().ok().filter(|_| is_within_share) else {
             if refusals.len() == MAX_REFUSAL_COUNT
-                && let Some(oldest) = refusals.pop_front()
+                && let Some((eviction_sender, oldest)) = refusals.pop_front()
             {
-                oldest.abort();
+                drop(eviction_sender);
                 // Its descriptor is free only once the task has ended.
                 let _ = oldest.await;
             }
             let (router, reserved_permits) = (router.clone(), reserved_permits.clone());
-            refusals.push_back(tokio::spawn(async move {
-                if let Some((stream, permit)) = refusal::refuse_unless_command(stream, reserved_permits).await {
+            let (eviction_sender, eviction) = watch::channel(());
+            let task = tokio::spawn(async move {
+                if let Some((stream, permit)) = refusal::refuse_unless_command(stream, reserved_permits, eviction).await
+                {
                     tokio::spawn(async move {
                         serve_connection(stream, router, false).await;
                         drop(permit);
                     });
                 }
-            }));
+            });
+            refusals.push_back((eviction_sender, task));
             continue;
         };
         let (router, guards) = (router.clone(), (permit, counter.clone()));

@@ -107,6 +107,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .layer(from_fn(events::convert_outage))
         .layer(from_fn(compression::compress_response))
         .layer(from_fn(receive_body))
+        .layer(from_fn_with_state(Arc::default(), super::read_queue::wait_for_turn))
         .layer(access::create_cors_layer(gateway.clone()))
         .layer(map_response_with_state(gateway, finish_response))
 }

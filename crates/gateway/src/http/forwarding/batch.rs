@@ -6,6 +6,7 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::join_all;
 use gerrow_api::{BatchReply, BatchResult, ErrorBody};
+use serde_json::value::RawValue;
 
 use super::{BufferedRequest, Forwarder, read_error};
 use crate::http::batch::RawBatch;
@@ -30,20 +31,50 @@ impl Forwarder {
         let aircraft = Vec::from_iter(
             commands.iter().map(|command| roster.resolve_aircraft(&command.as_ref().ok()?.aircraft).ok()),
         );
-        let owners: HashMap<_, _> = self.find_owners(aircraft.iter().flatten().copied()).await;
-        let (mut parts, mut results) = (BTreeMap::<_, (Vec<_>, Vec<_>)>::new(), BTreeMap::new());
+        let (mut known_owners, mut unknown_owners) = (Vec::new(), Vec::new());
+        // One answer for each aircraft keeps its commands in one part, and so in order.
+        let mut owners = HashMap::new();
         for (position, (aircraft, command)) in aircraft.into_iter().zip(raw_batch.commands).enumerate() {
-            match aircraft.map_or(Ok(own_index), |aircraft| owners[&aircraft].clone()) {
-                Ok(index) => parts.entry(index).or_default().extend([(position, command)]),
-                Err(error) => _ = results.insert(position, BatchResult::from(Err(error))),
+            match aircraft.map(|own| (own, *owners.entry(own).or_insert_with(|| self.find_known_owner(own)))) {
+                None => known_owners.push((own_index, position, command)),
+                Some((_, Some(index))) => known_owners.push((index, position, command)),
+                Some((aircraft, None)) => unknown_owners.push((aircraft, position, command)),
             }
+        }
+        // The search for an owner waits for every gateway.
+        let submit_others = async {
+            let aircraft = Vec::from_iter(unknown_owners.iter().map(|(aircraft, ..)| *aircraft));
+            let owners = self.find_owners(aircraft.into_iter()).await;
+            let (mut found_owners, mut results) = (Vec::new(), Vec::new());
+            for (aircraft, position, command) in unknown_owners {
+                match owners[&aircraft].clone() {
+                    Ok(index) => found_owners.push((index, position, command)),
+                    Err(error) => results.push((position, BatchResult::from(Err(error)))),
+                }
+            }
+            results.extend(self.submit_parts(&request, found_owners).await);
+            results
+        };
+        let (results, other_results) = tokio::join!(self.submit_parts(&request, known_owners), submit_others);
+        let results = BTreeMap::from_iter(results.into_iter().chain(other_results));
+        Json(BatchReply { results: results.into_values().collect() }).into_response()
+    }
+
+    /// Each of `commands` has the index of its gateway, and its position in the whole batch.
+    async fn submit_parts(
+        &self,
+        request: &BufferedRequest,
+        commands: Vec<(usize, usize, Box<RawValue>)>,
+    ) -> Vec<(usize, BatchResult)> {
+        let mut parts = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for (index, position, command) in commands {
+            parts.entry(index).or_default().extend([(position, command)]);
         }
         let submissions = parts.into_iter().map(|(index, (positions, commands))| {
             let body = serde_json::to_vec(&RawBatch { commands }).expect("it has string keys").into();
             self.submit_part(index, BufferedRequest { parts: request.parts.clone(), body }, positions)
         });
-        results.extend(join_all(submissions).await.into_iter().flatten());
-        Json(BatchReply { results: results.into_values().collect() }).into_response()
+        join_all(submissions).await.into_iter().flatten().collect()
     }
 
     /// Returns a result for each of `positions`, the indexes of the commands in the whole batch.

@@ -5,7 +5,7 @@ use std::pin::pin;
 use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use futures_util::future::FusedFuture;
-use futures_util::stream::FuturesOrdered;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use gerrow_api::{Command, OtherGateway};
 
@@ -40,7 +40,7 @@ impl Forwarder {
         if own_response.status() != StatusCode::NOT_FOUND {
             return own_response;
         }
-        let mut lookups = FuturesOrdered::from_iter(self.peers.iter().flatten().map(|peer| look_up(peer.index)));
+        let mut lookups = FuturesUnordered::from_iter(self.peers.iter().flatten().map(|peer| look_up(peer.index)));
         let mut failure = None;
         while let Some((index, response)) = lookups.next().await {
             match response.status() {
