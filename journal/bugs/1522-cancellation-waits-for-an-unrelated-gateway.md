@@ -1,4 +1,4 @@
-# A cancellation or a batch's fuel cut waits for an unrelated gateway (open)
+# A cancellation or a batch's fuel cut waits for an unrelated gateway
 
 **Found by.** A tester.
 
@@ -7,5 +7,9 @@
 **Effect.** The cancellation or the cut is submitted 1.2 to 1.4 s late, when the connection to gateway 1 fails. Without the trigger: the cancellation takes 4 ms.
 
 **Cause.** `forward_to_command` in `crates/gateway/src/http/forwarding/commands.rs` takes the look-ups' replies in the gateways' order (`FuturesOrdered`). `split_batch` in `batch.rs` of that directory waits for every owner before it submits any part.
+
+**Fix.** The look-ups are taken in the order of their replies. A batch submits the parts with a known owner while it searches for the others.
+
+**Cost.** A batch can reach one gateway in two requests.
 
 **Test.** `system-tests/gateway/test_other_gateways_outage.py`.

@@ -61,13 +61,15 @@ pub(crate) enum SeriesFile {
     Incident,
     /// Its number is the largest size of the series in bytes, which bounds it while the disk lacks free space.
     PeakSize,
+    /// Only in an archive: its number is the frame time of an incident, in seconds.
+    IncidentTime,
 }
 
 impl SeriesFile {
     pub const ALL: [Self; 3] = [Self::Segment, Self::Expired, Self::WriteFailed];
 
     fn get_suffix(self) -> &'static str {
-        [".segment", ".expired", ".write-failed", ".incident", ".peak-size"][self as usize]
+        [".segment", ".expired", ".write-failed", ".incident", ".peak-size", ".incident-time"][self as usize]
     }
 }
 

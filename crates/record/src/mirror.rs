@@ -3,6 +3,7 @@
 //! Each record has its own directory there, with the layout of a data directory. The writer never blocks on this: a
 //! slow archive only defers the trim of an oversized segment, and the first deletion after a start.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -10,11 +11,10 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use crate::archive::list_earlier_records;
-use crate::block::decode_chunk;
+use crate::incidents::{IncidentScanner, has_incident, list_marked_times_s};
 use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
 use crate::manifest::get_manifest_paths;
-use crate::segments::{BlockReader, Segment};
-use crate::{CommandState, Event, FORMAT_VERSION, RecordError, decode_entry, get_record_directory};
+use crate::{RecordError, get_record_directory};
 
 /// In a record directory: holds the name of its directory in the archive.
 pub(crate) const NAME_FILE: &str = "archive-name";
@@ -74,35 +74,6 @@ fn has_diverged(source: &Path, target: &Path) -> Result<bool, RecordError> {
     Ok(false)
 }
 
-fn is_incident(event: &Event) -> bool {
-    match event {
-        Event::SafeState { entered, .. } | Event::SafeOutput { entered, .. } => *entered,
-        Event::Vote { inputs, .. } => inputs.reset,
-        Event::Reported { state, .. } => {
-            matches!(state, CommandState::Lost | CommandState::Unknown | CommandState::Failed)
-        }
-        Event::LawFailed { .. } | Event::Excluded { .. } | Event::EffectFailed { .. } => true,
-        _ => false,
-    }
-}
-
-/// What can't be read may be an incident, and counts as one.
-fn has_incident(path: &Path) -> bool {
-    let mut blocks = BlockReader::new([Segment { path: path.to_owned(), part: 0, number: 0 }].into());
-    while let Some(block) = blocks.next() {
-        let Some(body) = blocks.read_body(&block).filter(|_| block.version == FORMAT_VERSION) else {
-            return true;
-        };
-        let mut chunks = &body[..];
-        while let Some((_, mut entries)) = decode_chunk(&mut chunks) {
-            if std::iter::from_fn(|| decode_entry(&mut entries)).any(|(_, event)| is_incident(&event)) {
-                return true;
-            }
-        }
-    }
-    !blocks.errors.is_empty()
-}
-
 impl RecordMirror {
     /// Gives a new directory to each record that is behind its copy, as on a stale disk. Returns the directories that are no
     /// longer continued. It must succeed once after each start, before [`Self::copy_segments`].
@@ -118,6 +89,19 @@ impl RecordMirror {
             }
         }
         Ok(detached)
+    }
+
+    /// Shows the other hosts of the archive this one's new incidents. Call it before each [`Self::copy_segments`].
+    pub fn mark_incidents(&self, scanner: &mut IncidentScanner) -> Result<(), RecordError> {
+        let source = &self.data_directory;
+        if get_manifest_paths(source).iter().any(|path| path.exists()) {
+            let target = self.find_target(source)?;
+            for aircraft in list_recorded_aircraft(source)? {
+                scanner
+                    .mark_series(&SeriesDirectory::new(source, aircraft), &SeriesDirectory::new(&target, aircraft))?;
+            }
+        }
+        Ok(())
     }
 
     /// Copies each segment that is complete, and with `is_final` all. Then it applies `max_bytes`. Returns how many segments
@@ -175,18 +159,23 @@ impl RecordMirror {
                         SeriesDirectory::new(source, aircraft).get_path(SeriesFile::Segment, number).exists()
                     };
                     if kept_numbers.binary_search(&number).is_err() && !source.is_some_and(is_in_source) {
-                        candidates.push((metadata.modified().ok(), number, metadata.len(), series.clone()));
+                        candidates.push((metadata.modified().ok(), number, metadata.len(), aircraft, series.clone()));
                     }
                 }
             }
         }
         candidates.sort_by_key(|&(time, number, ..)| (time, number));
-        for (_, number, segment_bytes, series) in candidates {
+        let mut marked_times = HashMap::new();
+        for (_, number, segment_bytes, aircraft, series) in candidates {
             if size_bytes <= max_bytes {
                 break;
             }
             let paths = [number, number + 1].map(|number| series.get_path(SeriesFile::Segment, number));
-            let is_kept = paths.iter().any(|path| path.exists() && has_incident(path));
+            let marked_times_s = match marked_times.entry(aircraft) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(list_marked_times_s(&self.archive_directory, aircraft)?),
+            };
+            let is_kept = paths.iter().any(|path| path.exists() && has_incident(path, marked_times_s));
             let result = if is_kept {
                 File::create(series.get_path(SeriesFile::Incident, number)).map(drop)
             } else {

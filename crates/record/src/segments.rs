@@ -39,6 +39,10 @@ pub struct Block {
 }
 
 impl Block {
+    pub fn get_end_offset(&self) -> u64 {
+        self.body_offset + self.summary.body_bytes as u64
+    }
+
     /// Returns whether the size bound has deleted the body since the header was read.
     pub fn is_trimmed(&self) -> bool {
         read_trim_offset(&self.file) > self.body_offset
@@ -65,6 +69,8 @@ pub struct BlockReader {
     pub has_skipped_trimmed_blocks: bool,
     /// Whether the owner could not list all segments.
     pub is_listing_incomplete: bool,
+    /// Where the next segment that is opened is read from.
+    pub first_offset: u64,
     segment_index: usize,
     cursor: Option<Cursor>,
 }
@@ -78,6 +84,7 @@ impl BlockReader {
             has_skipped_corruption: false,
             has_skipped_trimmed_blocks: false,
             is_listing_incomplete: false,
+            first_offset: 0,
             segment_index: 0,
             cursor: None,
         }
@@ -109,7 +116,8 @@ impl BlockReader {
             Some(cursor) => cursor,
             None => {
                 let file = File::open(&self.segments[self.segment_index].path)?;
-                Cursor { size_bytes: file.metadata()?.len(), file: Arc::new(file), offset: 0 }
+                let offset = std::mem::take(&mut self.first_offset);
+                Cursor { size_bytes: file.metadata()?.len(), file: Arc::new(file), offset }
             }
         };
         self.truncated_indexes.extend((cursor.size_bytes == 0).then_some(self.segment_index));

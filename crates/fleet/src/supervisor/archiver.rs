@@ -7,7 +7,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use gerrow_record::RecordMirror;
+use gerrow_record::{IncidentScanner, RecordMirror};
 
 use super::log::log_warning;
 
@@ -24,6 +24,7 @@ impl Archiver {
         let (stop, stop_receiver) = channel();
         let copy_until_stop = move || {
             let (mut is_final, mut was_failing, mut is_compared) = (false, false, false);
+            let mut scanner = IncidentScanner::default();
             let mut run_pass = |is_final| {
                 if !is_compared {
                     for directory in mirror.detach_diverged_records()? {
@@ -34,7 +35,8 @@ impl Archiver {
                     }
                     is_compared = true;
                 }
-                mirror.copy_segments(is_final)
+                let marking = mirror.mark_incidents(&mut scanner);
+                mirror.copy_segments(is_final).and_then(|missed_count| marking.map(|()| missed_count))
             };
             while !is_final {
                 is_final = stop_receiver.recv_timeout(COPY_INTERVAL) != Err(RecvTimeoutError::Timeout);
