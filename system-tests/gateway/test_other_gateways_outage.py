@@ -29,6 +29,8 @@ def test_group_fuel_cut_reaches_the_aircraft_of_a_working_gateway(
     for machine in fleet.replicas[replica_count:][:2]:
         machine.kill()
     wait_until(lambda: fleet.api.send_request("GET", "/v1/aircraft/1").status == 503, "gateway 1 is unavailable")
+    last_api = fleet.replicas[-1].api
+    wait_until(lambda: not last_api.send_request("GET", "/v1/gateway").body.get("id_prefix"), "it has no leader")
     result = fleet.run_gerrow(*arguments)
     states = [command["state"] for command in fleet.api.list_commands(aircraft=0)]
     assert states == ["executed"] * 2, result.stdout + result.stderr

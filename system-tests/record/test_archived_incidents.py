@@ -22,7 +22,7 @@ def list_binding_channels(fleet: Fleet, *directories: str | Path) -> set[str]:
     return set(re.findall(r"(channel:\d) +bound ", timeline))
 
 
-@pytest.mark.parametrize("onboard_count", [0, pytest.param(5, marks=pytest.mark.open_bug(1540))])
+@pytest.mark.parametrize("onboard_count", [0, 5])
 def test_archive_keeps_the_timeline_of_a_lost_command(start_fleet: CreateFleet, onboard_count: int) -> None:
     topology = Topology(
         aircraft_count=10,
