@@ -8,4 +8,7 @@
 
 **Cause.** `interpret_frame` in `crates/mavlink/src/leader/mod.rs` dates the command by its arrival. The signature's timestamp is compared only with those of the same sender.
 
+**Why it is open.** A frame's only evidence of its age is its signature's timestamp, which the client's clock sets. A frame that was delayed by 3 s is, byte for byte, a prompt one from a client whose clock is 3 s behind.
+Dating by that timestamp would refuse the setpoints of such a client after any other's, and from 10 s on would expire its fuel cuts. MAVLink permits 60 s. No code was tried. The manual now states the limit.
+
 **Test.** `system-tests/mavlink/test_delayed_setpoints.py`.
