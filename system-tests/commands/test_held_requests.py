@@ -3,8 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from launcher import Api, CreateFleet, Json, Topology, require_setup, wait_until
 
 
@@ -18,9 +16,8 @@ def create_restarts(count: int) -> list[Json]:
     return [{"aircraft": 0, "id": str(index), "action": "restart-engine", "ttl_ms": 60_000} for index in range(count)]
 
 
-@pytest.mark.open_bug(1521)
 def test_restart_that_waits_for_a_gap_does_not_undo_a_later_fuel_cut(start_fleet: CreateFleet) -> None:
-    """After the gateway's start, an engine restart waits for the other aircraft's gap, and a fuel cut does not."""
+    """Bug 1521. After the gateway's start, an engine restart waits for the other aircraft's gap, and a fuel cut does not."""
     fleet = start_fleet(Topology(aircraft_count=2))
     with ThreadPoolExecutor(1) as executor, fleet.get_process("actuator:cargo", 1).pause():
         fleet.get_process("gateway").kill()
@@ -32,8 +29,8 @@ def test_restart_that_waits_for_a_gap_does_not_undo_a_later_fuel_cut(start_fleet
     assert restart.get("state") != "executed" or restart["position"] < cut["position"]
 
 
-@pytest.mark.open_bug(1521)
 def test_restart_that_waits_for_a_slot_does_not_undo_a_later_fuel_cut(start_fleet: CreateFleet) -> None:
+    """Bug 1521."""
     fleet = start_fleet(Topology())
     with ThreadPoolExecutor(1) as executor:
         with fleet.get_process("actuator:engine").pause():
@@ -48,9 +45,8 @@ def test_restart_that_waits_for_a_slot_does_not_undo_a_later_fuel_cut(start_flee
             assert restart["state"] != "executed" or restart["position"] < cut.body["position"]
 
 
-@pytest.mark.open_bug(1523)
 def test_holds_of_a_batch_do_not_add_up(start_fleet: CreateFleet) -> None:
-    """Three commands find no slot. Each would get its 429 after 5 s in a request of its own."""
+    """Bug 1523. Three commands find no slot. Each would get its 429 after 5 s in a request of its own."""
     fleet = start_fleet(Topology())
     with fleet.get_process("actuator:engine").pause():
         start_s = time.monotonic()
@@ -60,9 +56,8 @@ def test_holds_of_a_batch_do_not_add_up(start_fleet: CreateFleet) -> None:
     assert duration_s < 8
 
 
-@pytest.mark.open_bug(1526)
 def test_repeated_id_in_a_batch_replaces_no_command(start_fleet: CreateFleet) -> None:
-    """API-1: the last command is a retry of the first, which has executed before the second."""
+    """Bug 1526. API-1: the last command is a retry of the first, which has executed before the second."""
     fleet = start_fleet(Topology())
     fields = {"aircraft": 0, "action": "set-heading", "issued_at_ms": int(time.time() * 1000)}
     first, second = (fields | {"id": f"to-{value}", "value": value} for value in (10, 20))

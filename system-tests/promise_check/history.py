@@ -252,6 +252,21 @@ def find_overtaken_ids(history: list[Exchange]) -> set[str]:
     return overtaken_ids
 
 
+def find_passed_ids(history: list[Exchange]) -> set[str]:
+    """Returns the IDs with a request during which one with a superseding command of their aircraft began."""
+    posts: dict[tuple[int, str], list[Exchange]] = defaultdict(list)
+    for exchange in history:
+        if exchange.method == "POST" and exchange.body:
+            posts[exchange.aircraft, exchange.body["action"]].append(exchange)
+    return {
+        held.command_id
+        for (aircraft, action), exchanges in posts.items()
+        for later in posts.get((aircraft, SUPERSEDING_ACTIONS.get(action, "")), [])
+        for held in exchanges
+        if held.start_ns != later.start_ns and held.start_ns - FRAME_NS < later.start_ns < held.end_ns
+    }
+
+
 def is_replaced(command: Command, commands: list[Command], overtaken_ids: set[str]) -> bool:
     """Returns whether `command` was refused for one that was issued later, and such a one did race with it."""
     refusal = next((o for o in command.observations if "issued later" in (o.reason or "")), None)
@@ -295,7 +310,7 @@ def read_commands(flight: Flight, history: list[Exchange]) -> list[Command]:
             fields = (exchange.reply[field] for field in ("state", "bound_frame", "executed_frame", "reason"))
             command.observations.append(Observation(exchange.end_ns, *fields))
         commands.append(command)
-    overtaken_ids = find_overtaken_ids(history)
+    overtaken_ids = find_overtaken_ids(history) | find_passed_ids(history)
     for command in commands:
         command.is_replaced = is_replaced(command, commands, overtaken_ids)
     return commands

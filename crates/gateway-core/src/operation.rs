@@ -70,12 +70,14 @@ fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
-/// The next commands of a submission's batch and aircraft, up to a protective one.
+/// The next commands of a submission's batch and aircraft.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Successors {
     pub requests: Vec<SubmitRequest>,
     /// Whether an earlier leader may have performed some of them.
     pub is_repeated: bool,
+    /// The time since the batch's arrival, from which its holds count.
+    pub age: Duration,
 }
 
 /// How many [`BatchOrder::overtaken_ids`] a request has at most, and the journal keeps for each aircraft and action.
@@ -84,7 +86,7 @@ pub const MAX_OVERTAKEN_IDS: usize = 256;
 /// What the other commands of its batch and aircraft mean for a submission.
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub struct BatchOrder {
-    /// The earlier ones whose submissions are still unanswered. It is accepted only after all of them.
+    /// It is accepted only after all of these. Only a follower of an earlier build sends any.
     pub predecessor_ids: Vec<CommandId>,
     /// The last later one that replaces it, and has the same issue time. If that is stored, this request is a late retry.
     pub replacement_id: Option<CommandId>,

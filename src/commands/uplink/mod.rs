@@ -6,7 +6,7 @@ mod value;
 
 use std::cell::Cell;
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -54,9 +54,12 @@ pub struct Arguments {
 }
 
 /// What the operator has asked for.
+#[derive(Clone)]
 struct Issue {
     /// Without `may_be_retry`, its ID is empty until [`Self::complete_request`].
     request: CommandRequest,
+    /// Shared by the clones for several gateways.
+    generated_id: Arc<OnceLock<String>>,
     time: Instant,
     timeout: Duration,
     /// Whether the operator chose the ID.
@@ -78,11 +81,15 @@ impl Issue {
             self.request.issued_at_ms = Some(info.time_unix_ms);
             self.id_prefix = info.get_id_prefix(aircraft).filter(|_| !self.may_be_retry).map(String::from);
             if self.request.id.is_empty() {
-                self.request.id = generate_command_id(self.id_prefix.as_deref().unwrap_or_default());
-                if self.is_group {
-                    self.request.id += &format!("-{AIRCRAFT_PLACEHOLDER}");
-                }
-                self.print_id();
+                let generate_id = || {
+                    let mut id = generate_command_id(self.id_prefix.as_deref().unwrap_or_default());
+                    if self.is_group {
+                        id += &format!("-{AIRCRAFT_PLACEHOLDER}");
+                    }
+                    self.print_id(&id);
+                    id
+                };
+                self.request.id = self.generated_id.get_or_init(generate_id).clone();
             }
         }
         Ok(())
@@ -104,9 +111,9 @@ impl Issue {
         Ok(ExitCode::from(UNKNOWN_EXIT_CODE))
     }
 
-    fn print_id(&self) {
+    fn print_id(&self, id: &str) {
         let stream = if self.is_json { Stream::Error } else { Stream::Output };
-        stream.print_line(format!("id: {}", self.request.id.escape_debug()));
+        stream.print_line(format!("id: {}", id.escape_debug()));
     }
 }
 
@@ -129,13 +136,22 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
         confirm_hazard(&aircraft.to_string(), action.get_name())?;
     }
     let (may_be_retry, request) = (id.is_some(), CommandRequest { id: id.unwrap_or_default(), ..request });
-    let issue = Issue { request, time: Instant::now(), timeout, may_be_retry, id_prefix: None, is_group, is_json };
+    let issue = Issue {
+        request,
+        generated_id: Arc::default(),
+        time: Instant::now(),
+        timeout,
+        may_be_retry,
+        id_prefix: None,
+        is_group,
+        is_json,
+    };
     if may_be_retry {
-        issue.print_id();
+        issue.print_id(&issue.request.id);
     }
     match aircraft {
         AircraftSelection::One(name) => uplink_to_aircraft(&client, &name, &spec, issue),
-        selection => group::uplink_to_group(&client, &selection, issue),
+        selection => group::uplink_to_group(&client, &selection, &spec, issue),
     }
 }
 

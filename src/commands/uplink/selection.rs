@@ -40,6 +40,11 @@ impl AircraftSelection {
         numbers.map(|aircraft| served.get(&aircraft).copied().ok_or(aircraft)).collect()
     }
 
+    pub fn contains_number(&self, aircraft: u32) -> bool {
+        let has_aircraft = |item: &ListItem| matches!(item, ListItem::Range(range) if range.contains(&aircraft));
+        *self == Self::All || self.list_items().iter().any(has_aircraft)
+    }
+
     pub fn list_tail_numbers(&self) -> Vec<AircraftName> {
         let get_name =
             |item| if let ListItem::TailNumber(text) = item { Some(AircraftName::TailNumber(text)) } else { None };

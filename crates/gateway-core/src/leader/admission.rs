@@ -80,6 +80,7 @@ pub struct Attempt {
     pub hold_cause: Option<HoldCause>,
     /// Whether the request has caused a write.
     pub has_written: bool,
+    pub arrival_ns: i64,
     pub due_ns: i64,
     deadline_ns: i64,
 }
@@ -108,7 +109,8 @@ impl<R> Request<R> {
             || matches!(&operation, Operation::Submit(request) if request.batch_order.protective_waiter.is_some());
         let priority = if is_protective { Priority::Protective } else { Priority::Normal };
         let deadline_ns = now_ns + HOLD_TIMEOUT_NS;
-        let attempt = Attempt { priority, hold_cause: None, has_written: false, due_ns: now_ns, deadline_ns };
+        let attempt =
+            Attempt { priority, hold_cause: None, has_written: false, arrival_ns: now_ns, due_ns: now_ns, deadline_ns };
         Self { operation, requester, attempt }
     }
 
@@ -155,6 +157,10 @@ impl<R> Admission<R> {
     /// Counts a request that begins to wait for a slot, and returns whether it may.
     pub fn admit_slot_wait(&mut self, target: Target, now_ns: i64) -> bool {
         SLOT_WAIT_LIMIT.try_admit(&mut self.limit_ends_ns.entry(target).or_default().1, now_ns)
+    }
+
+    pub fn iter_queue(&self, aircraft: u32) -> impl Iterator<Item = &Request<R>> {
+        self.queues.get(&Some(aircraft)).into_iter().flatten()
     }
 
     pub fn is_full(&self) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! A batch goes on after a command that gets 429 or 503, and that command's retry looks like a new request. So the commit
 //! that stores its replacement also stores the IDs that this has overtaken, and a later submission of one is refused.
+//! The same holds for an undated request that is still held when a later request supersedes it.
 
 use std::collections::BTreeSet;
 
@@ -36,16 +37,28 @@ impl<R: Requester> Leader<R> {
     }
 
     /// Call it right after the acceptance of `request`, so that both are in one transaction.
-    pub(super) fn store_overtaken_ids(&mut self, context: &Context<impl UplinkNode>, request: &SubmitRequest) {
-        let new_ids = &request.batch_order.overtaken_ids;
+    pub(super) fn store_overtaken_ids(
+        &mut self,
+        context: &Context<impl UplinkNode>,
+        request: &SubmitRequest,
+        arrival_ns: i64,
+    ) {
+        let (action, mut new_ids) = (request.spec.action, request.batch_order.overtaken_ids.clone());
+        if CommandAction::iter_all().any(|earlier| action.supersedes(earlier)) {
+            // The uplink orders a dated one by its issue time.
+            let is_superseded =
+                |earlier: &&SubmitRequest| earlier.issued_at_ms.is_none() && action.supersedes(earlier.spec.action);
+            let superseded = self.iter_earlier_submissions(request, arrival_ns).filter(is_superseded);
+            new_ids.extend(superseded.map(|earlier| earlier.spec.id.clone()));
+        }
         if new_ids.is_empty() {
             return;
         }
-        let (key, new_id_set) = (format_key(request.aircraft, request.spec.action), BTreeSet::from_iter(new_ids));
+        let (key, new_id_set) = (format_key(request.aircraft, action), BTreeSet::from_iter(&new_ids));
         // A failed read must not fail a fuel cut.
         let mut ids = self.read_overtaken_ids(context, &key).unwrap_or_default();
         ids.retain(|id| !new_id_set.contains(id));
-        ids.extend_from_slice(new_ids);
+        ids.extend(new_ids);
         self.put_value(key, &&ids[ids.len().saturating_sub(MAX_OVERTAKEN_IDS)..]);
     }
 }

@@ -1,4 +1,4 @@
-//! The commands of a batch that one request carries: a protective command and those ahead of it.
+//! The commands of one batch and aircraft, which one request carries.
 //!
 //! Each starts as soon as its predecessor is written or rejected. So no round trip and no commit lies between two of them,
 //! and they share the hold timeout of one request.
@@ -53,11 +53,12 @@ impl<R: Requester> Leader<R> {
         &mut self,
         context: &Context<impl UplinkNode>,
         first: SubmitRequest,
-        Successors { requests, is_repeated }: Successors,
+        Successors { requests, is_repeated, age }: Successors,
         requester: R,
     ) {
         let (failed_requests, results) = Default::default();
-        let (requests, arrival_ns) = (Vec::from_iter([first].into_iter().chain(requests)), context.now.monotonic_ns);
+        let (requests, now_ns) = (Vec::from_iter([first].into_iter().chain(requests)), context.now.monotonic_ns);
+        let arrival_ns = now_ns - age.as_nanos() as i64;
         let mut sequence =
             Sequence { requester, arrival_ns, is_repeated, requests, started_count: 0, failed_requests, results };
         if is_repeated {
@@ -75,7 +76,28 @@ impl<R: Requester> Leader<R> {
         }
         let key = self.sequences.last_key_value().map_or(0, |(key, _)| key + 1);
         self.sequences.insert(key, sequence);
-        self.start_next_request(key, arrival_ns);
+        self.start_next_request(key, now_ns);
+    }
+
+    /// Yields the undecided submissions for the aircraft of `later` that arrived by `arrival_ns`, and do not follow it in a batch.
+    pub(super) fn iter_earlier_submissions<'a>(
+        &'a self,
+        later: &'a SubmitRequest,
+        arrival_ns: i64,
+    ) -> impl Iterator<Item = &'a SubmitRequest> {
+        let queued = self.admission.iter_queue(later.aircraft).filter_map(move |request| match request {
+            Request { operation: Operation::Submit(submission), requester: Recipient::Client(_), attempt } => {
+                (attempt.arrival_ns <= arrival_ns).then_some(submission)
+            }
+            _ => None,
+        });
+        let is_earlier = move |sequence: &&Sequence<R>| {
+            sequence.requests[0].aircraft == later.aircraft && sequence.arrival_ns <= arrival_ns
+        };
+        queued.chain(self.sequences.values().filter(is_earlier).flat_map(|sequence| {
+            let predecessors = sequence.requests.iter().take_while(|request| request.spec.id != later.spec.id);
+            predecessors.skip(sequence.started_count - 1)
+        }))
     }
 
     pub(super) fn has_withdrawn(&self, recipient: &Recipient<R>) -> bool {

@@ -158,7 +158,10 @@ impl<R: Requester> Leader<R> {
         let is_replaced = self.is_replacement_stored(context, request)? || self.is_overtaken(context, request)?;
         let rejection_cause = tab_order.get_rejection_cause().or(is_replaced.then_some(RejectionCause::Superseded));
         match self.accept_submission(context, index, request, is_new_id, tab_order, rejection_cause) {
-            Ok(()) => Ok(Progress::Written(id.clone())),
+            Ok(()) => {
+                self.store_overtaken_ids(context, request, attempt.arrival_ns);
+                Ok(Progress::Written(id.clone()))
+            }
             Err(error) => self.handle_submit_error(request, attempt, error, now_ns),
         }
     }
@@ -234,7 +237,6 @@ impl<R: Requester> Leader<R> {
         if let TabOrder::Latest { key, counter } = tab_order {
             self.put_value(key, &counter);
         }
-        self.store_overtaken_ids(context, request);
         self.committer.unpolled_indexes.insert(index);
         Ok(())
     }

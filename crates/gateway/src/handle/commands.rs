@@ -61,7 +61,7 @@ impl Gateway {
                 |request| SubmitRequest { received_at_ms, operator: operator.name.clone(), ..request };
             let mut requests = Vec::from_iter(requests.into_iter().map(complete_request));
             let first = requests.remove(0);
-            let successors = Some(Box::new(Successors { requests, is_repeated: false }));
+            let successors = Some(Box::new(Successors { requests, is_repeated: false, age: arrival_time.elapsed() }));
             let operation = Operation::Submit(SubmitRequest { successors, ..first });
             self.0.group.call_leader_for_client(operation, withdrawal).await
         };

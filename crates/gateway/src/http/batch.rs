@@ -1,6 +1,6 @@
 //! Many submissions in one request.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use axum::Json;
@@ -10,7 +10,7 @@ use gerrow_api::{
     ApiError, BatchCommand, BatchReply, BatchRequest, BatchResult, CommandRequest, ErrorBody, ID_PREFIX_HEADER,
     MAX_BATCH_BYTES, MAX_BATCH_COMMANDS,
 };
-use gerrow_gateway_core::operation::{BatchOrder, FailedRequests, SubmitRequest};
+use gerrow_gateway_core::operation::{FailedRequests, SubmitRequest};
 use gerrow_journal::inbox::Withdrawal;
 use gerrow_record::CommandSpec;
 use gerrow_uplink::is_replacement;
@@ -25,8 +25,6 @@ use crate::Gateway;
 use crate::operators::{Operator, Rights};
 
 pub const PATH: &str = "/v1/commands";
-/// The most submissions of one aircraft that wait for a commit together.
-const MAX_WINDOW_SIZE: usize = 16;
 /// Bounds the size of a message between replicas, and the work that it causes at once.
 const MAX_SEQUENCE_LENGTH: usize = 512;
 /// How long after a batch's arrival its commands may be held, if a protective command of their aircraft follows them.
@@ -106,7 +104,10 @@ pub async fn submit_batch(
 /// Tells each of one aircraft's requests of the later commands that replace it, or that must not wait for it.
 fn link_successors(queue: &mut VecDeque<(usize, SubmitRequest)>) {
     let (mut last_specs, mut protective_target) = (BTreeMap::<u64, Vec<CommandSpec>>::new(), None);
-    for (_, request) in queue.iter_mut().rev() {
+    // A repeated ID is a retry of the earlier command, and has that one's position.
+    let mut ids = BTreeSet::new();
+    let first_flags = Vec::from_iter(queue.iter().map(|(_, request)| ids.insert(request.spec.id.clone())));
+    for ((_, request), is_first) in queue.iter_mut().zip(first_flags).rev() {
         let action = request.spec.action;
         request.batch_order.protective_waiter = protective_target.map(|target| (target, MAX_PROTECTIVE_DELAY));
         if action.is_protective() {
@@ -118,25 +119,13 @@ fn link_successors(queue: &mut VecDeque<(usize, SubmitRequest)>) {
         };
         let replacement = later_specs.iter().find(|later| is_replacement(later.action, action));
         request.batch_order.replacement_id = replacement.map(|later| later.id.clone());
-        if later_specs.iter().all(|later| later.action != action) {
+        if is_first && later_specs.iter().all(|later| later.action != action) {
             later_specs.push(request.spec.clone());
         }
     }
 }
 
-/// Removes the requests that go to the leader together, and returns whether they are a sequence. Otherwise they are a window.
-fn take_next_requests(
-    queue: &mut VecDeque<(usize, SubmitRequest)>,
-    window_size: usize,
-) -> (Vec<(usize, SubmitRequest)>, bool) {
-    let protective_index = queue.iter().rposition(|(_, request)| request.spec.action.is_protective());
-    let sequence_length = protective_index.filter(|&index| index > 0).map(|index| MAX_SEQUENCE_LENGTH.min(index + 1));
-    (queue.drain(..sequence_length.unwrap_or(window_size.min(queue.len()))).collect(), sequence_length.is_some())
-}
-
-/// Submits one aircraft's commands, each with its index in the batch. Up to the last protective one they go in sequences,
-/// which the leader orders. The others go in windows, so that they share commits and each has its own hold. A command that
-/// is held or fails ends its window, and the next is smaller, since each attempt counts against the rate limit.
+/// Submits one aircraft's commands, each with its index in the batch. They go in sequences, which the leader orders.
 async fn submit_queue(
     gateway: Gateway,
     mut queue: VecDeque<(usize, SubmitRequest)>,
@@ -144,33 +133,23 @@ async fn submit_queue(
     withdrawal: Withdrawal,
     timeout: Duration,
 ) -> Vec<(usize, BatchResult)> {
-    let (arrival_time, gateway, mut waits, mut window_size) = (Instant::now(), &gateway, Vec::new(), 1);
+    let (arrival_time, gateway, mut waits, is_single) = (Instant::now(), &gateway, Vec::new(), queue.len() == 1);
     let mut failed_requests = FailedRequests::default();
     link_successors(&mut queue);
     while !queue.is_empty() {
-        let (window, is_sequence) = take_next_requests(&mut queue, window_size);
-        let requests = Vec::from_iter(window.iter().enumerate().map(|(window_index, (index, request))| {
+        let sequence = Vec::from_iter(queue.drain(..MAX_SEQUENCE_LENGTH.min(queue.len())));
+        let mut requests = Vec::from_iter(sequence.iter().map(|(index, request)| {
             let mut request = request.clone();
             failed_requests.add_overtaken_ids(*index, &mut request);
-            let BatchOrder { predecessor_ids, protective_waiter, .. } = &mut *request.batch_order;
-            if !is_sequence {
-                predecessor_ids.extend(window[..window_index].iter().map(|(_, earlier)| earlier.spec.id.clone()));
-            }
-            if let Some((_, max_hold)) = protective_waiter {
-                *max_hold = max_hold.saturating_sub(arrival_time.elapsed());
-            }
             request
         }));
-        let results = if is_sequence {
-            gateway.submit_sequence(requests, &operator, arrival_time, &withdrawal).await
+        let results = if is_single {
+            vec![gateway.submit_request(requests.remove(0), &operator, arrival_time, &withdrawal).await]
         } else {
-            let submit_request = |request| gateway.submit_request(request, &operator, arrival_time, &withdrawal);
-            join_all(requests.into_iter().map(submit_request)).await
+            gateway.submit_sequence(requests, &operator, arrival_time, &withdrawal).await
         };
-        let accepted_count = results.iter().filter(|result| result.is_ok()).count();
-        window_size = (2 * accepted_count).clamp(1, MAX_WINDOW_SIZE);
         let mut unsubmitted = Vec::new();
-        for ((index, request), submitted) in window.into_iter().zip(results) {
+        for ((index, request), submitted) in sequence.into_iter().zip(results) {
             if submitted.as_ref().err() == Some(&SubmitRequest::describe_missing_predecessor()) {
                 unsubmitted.push((index, request));
                 continue;

@@ -1,4 +1,4 @@
-//! Bug 1261: the commands up to a batch's fuel cut are one request.
+//! Bug 1261: the commands of one batch and aircraft are one request.
 
 use std::time::Duration;
 
@@ -60,6 +60,22 @@ fn repetition_at_a_new_leader_accepts_no_command_behind_its_successor() {
     fleet.run_for_ms(1000);
     assert_eq!(call.take_sequence_statuses().unwrap(), [503, 200, 200, 200]);
     assert_eq!(["0", "cut"].map(|id| fleet.get_state(id)), [None, Some(Executed)]);
+}
+
+/// Bug 1521. The setpoints have taken every slot but the reserved ones.
+#[test]
+fn fuel_cut_supersedes_the_undated_engine_restarts_that_arrived_earlier_and_are_held() {
+    let mut fleet = TestFleet::start_flying(1);
+    let create_restart = |fleet: &TestFleet, id: &str| fleet.create_request(0, id, RESTART_ENGINE);
+    (0..64).for_each(|index| _ = fleet.submit_command(0, &format!("first-{index}"), RESTART_ENGINE));
+    fleet.submit_command(0, "single", RESTART_ENGINE);
+    fleet.submit_sequence(vec![create_restart(&fleet, "held"), create_restart(&fleet, "behind-held")], false);
+    fleet.run_for_ms(1);
+    fleet.submit_sequence(vec![fleet.create_request(0, "cut", CUT_FUEL_VALVE), create_restart(&fleet, "next")], false);
+    fleet.submit_command(0, "later", RESTART_ENGINE);
+    fleet.run_for_ms(6000);
+    assert_eq!(["single", "held", "behind-held"].map(|id| fleet.get_state(id)), [Some(Refused); 3]);
+    assert_eq!(["cut", "next", "later"].map(|id| fleet.get_state(id)), [Some(Executed); 3]);
 }
 
 #[test]
