@@ -12,10 +12,10 @@ An independent test found a regression (bug 1278) that needs no fault. One 400 i
 **Rejected.** Letting successors pass a failure within their window: only `predecessor_ids` keep their order when calls are repeated at another leader.
 Running the windows on the leader's replica: acceptances that alternate with failures would still cost a commit each.
 
-**Fix.** An aircraft's commands up to its last fuel cut go to the leader in one request, 512 at a time. The leader starts each as soon as its predecessor is written or rejected.
+**Fix.** An aircraft's commands go to the leader in one request, 512 at a time. The leader starts each as soon as its predecessor is written or rejected.
 After a failover the request is repeated, and an absent command ahead of a stored one gets 503, since it would now follow that one.
 
-**Cost.** Those commands share one hold of 5 s. If the connection to the leader breaks and the leader stays, all of them get 503, where each used to be repeated.
+**Cost.** If the connection to the leader breaks and the leader stays, all of these commands get 503, where each used to be repeated.
 The message between replicas has a new last field. A leader of an earlier build ignores it and performs the first command, so the follower goes on one at a time; that case was not run.
 
 **Tests.** `test_rejected_commands_do_not_expire_the_fuel_cut_of_their_batch`, in which the cut was `refused` before the fix, and `leader/tests/sequences.rs`.

@@ -1,4 +1,4 @@
-# An engine restart that the gateway holds undoes a later fuel cut (open)
+# An engine restart that the gateway holds undoes a later fuel cut
 
 **Found by.** A tester.
 
@@ -8,4 +8,13 @@
 
 **Cause.** `is_superseded` in `crates/uplink/src/setpoints.rs` ignores an undated submission, although its `received_at_ms` precedes the cut's. The cut is exempt from both holds (`submit_command` in `crates/gateway-core/src/leader/submission.rs`).
 
-**Test.** `system-tests/commands/test_held_requests.py`.
+**Fix.** The commit of a fuel cut stores the IDs of the undated restarts that arrived earlier and still wait, as it does for those that it overtakes in its batch. They are `refused`, also in a retry or at the next leader. Their order is that of arrival at the leader.
+
+**Rejected.** Comparing `received_at_ms`: two replicas' clocks can differ by 100 ms, so a restart that follows a cut's reply could be refused.
+Refusing undated setpoints too: a new one often passes those that wait for a slot, so a loaded aircraft would refuse most of its clients' setpoints.
+
+**Limit.** Requests that wait for a leader during an election reach it in any order. There, and for setpoints, only `issued_at_ms` keeps the order.
+
+**Cost.** The independent check now accepts this refusal of an undated restart during whose request a fuel cut began.
+
+**Test.** `system-tests/commands/test_held_requests.py`, which failed before the fix.

@@ -1,4 +1,4 @@
-# A group's command with an invalid value is reported as unknown (open)
+# A group's command with an invalid value is reported as unknown
 
 **Found by.** A tester.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `Member::observe_result` in `src/commands/uplink/group.rs` takes only 409 for a rejection when the ID was given.
 
-**Test.** `system-tests/clients/test_group_exit_codes.py`.
+**Fix.** A group applies the test of a single aircraft: a 400 is final if the value is outside the action's range.
+
+**Test.** `system-tests/clients/test_group_exit_codes.py`, which failed before the fix.

@@ -1,4 +1,4 @@
-# A repeated ID in a batch gets another command refused (open)
+# A repeated ID in a batch gets another command refused
 
 **Found by.** A tester.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `link_successors` in `crates/gateway/src/http/batch.rs` takes the second A for B's replacement, and `is_replacement_stored` finds the row of the first.
 
-**Test.** `system-tests/commands/test_held_requests.py`.
+**Fix.** Only the first command with an ID counts as a replacement.
+
+**Test.** `system-tests/commands/test_held_requests.py`, which failed before the fix.

@@ -7,13 +7,12 @@ import pytest
 from launcher import CreateFleet, Topology, require_setup, wait_until
 
 
-@pytest.mark.open_bug(1520)
 @pytest.mark.parametrize("selection", ["all", "0,1"])
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_group_fuel_cut_reaches_the_aircraft_of_a_working_gateway(
     start_fleet: CreateFleet, selection: str, replica_count: int
 ) -> None:
-    """The second gateway is down, or has one of its three replicas."""
+    """Bug 1520. The second gateway is down, or has one of its three replicas."""
     fleet = start_fleet(
         Topology(
             aircraft_count=2,

@@ -2,19 +2,16 @@
 
 import time
 
-import pytest
-
 from launcher import CreateFleet, RecordingPhysics, Topology, require_setup, wait_until
 from launcher.network import delay_packets
 
 GROUND_DELAY_S = 0.2
 
 
-@pytest.mark.open_bug(1500)
 def test_earlier_restart_does_not_undo_a_fuel_cut_that_a_stale_journal_lacks(
     physics: RecordingPhysics, start_fleet: CreateFleet
 ) -> None:
-    """The marks arrive at least one ground round trip before the fuel cut's record."""
+    """Bug 1500. The marks arrive at least one ground round trip before the fuel cut's record."""
     fleet = start_fleet(Topology(onboard_count=1, ground_count=1, is_routed=True, has_external_physics=True))
     [gateway] = fleet.replicas
     snapshot = gateway.take_snapshot()

@@ -92,7 +92,11 @@ impl Attempt {
 
     /// Returns the attempt with a hold that ends at most `max_hold` after the request's arrival.
     pub fn limit_hold(self, max_hold: Duration) -> Self {
-        Self { deadline_ns: self.deadline_ns - (HOLD_TIMEOUT_NS - max_hold.as_nanos() as i64).max(0), ..self }
+        Self { deadline_ns: self.deadline_ns.min(self.arrival_ns + max_hold.as_nanos() as i64), ..self }
+    }
+
+    pub fn extend_hold(&mut self, duration_ns: i64) {
+        self.deadline_ns += duration_ns;
     }
 }
 

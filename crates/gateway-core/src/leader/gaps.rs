@@ -4,15 +4,15 @@
 //! aircraft's gaps. A hold only spares a client the 503 while the proof is on its way.
 
 use gerrow_api::{AircraftEvent, ApiError, Command, EventKind};
-use gerrow_record::CommandId;
-use gerrow_uplink::Gap;
+use gerrow_record::{CommandAction, CommandId};
+use gerrow_uplink::{Gap, is_replacement};
 
 use super::admission::{Attempt, HOLD_TIMEOUT_NS, HoldCause};
 use super::requests::Progress;
 use super::{Context, Leader, Requester, UplinkNode};
-use crate::Time;
-use crate::operation::Target;
+use crate::operation::{SubmitRequest, Target};
 use crate::status::is_waivable;
+use crate::{MILLISECOND_NS, Time};
 
 impl<R: Requester> Leader<R> {
     pub(super) fn find_gap(&self, context: &Context<impl UplinkNode>, target: Target) -> Option<Gap> {
@@ -60,6 +60,18 @@ impl<R: Requester> Leader<R> {
             Some(target) => self.find_gap(context, target).is_some_and(|gap| gap.is_progressing),
             None => self.is_any_gap_recent(context, None) || self.iter_gaps(context).any(is_fetching),
         }
+    }
+
+    /// Returns whether a command that replaces `request`, and was issued later, may soon be fetched. Every command that
+    /// the journal has lost was issued before this epoch.
+    pub(super) fn may_lack_replacement(&self, context: &Context<impl UplinkNode>, request: &SubmitRequest) -> bool {
+        let epoch_age_ms = (context.now.monotonic_ns - self.config.epoch_start_ns) / MILLISECOND_NS;
+        let epoch_start_ms = context.now.get_unix_ms().saturating_sub(epoch_age_ms as u64);
+        let is_recovering = |later: CommandAction| {
+            self.is_recovering(context, Some(Target { aircraft: request.aircraft, actuator: later.get_actuator() }))
+        };
+        request.issued_at_ms.is_some_and(|issued_at_ms| issued_at_ms < epoch_start_ms)
+            && CommandAction::iter_all().filter(|&later| is_replacement(later, request.spec.action)).any(is_recovering)
     }
 
     /// Returns an aircraft other than that with `own_index` whose gap may hide an ID.

@@ -1,7 +1,7 @@
 //! The commands of one batch and aircraft, which one request carries.
 //!
-//! Each starts as soon as its predecessor is written or rejected. So no round trip and no commit lies between two of them,
-//! and they share the hold timeout of one request.
+//! Each starts as soon as its predecessor is written or rejected. So no round trip and no commit lies between two of them.
+//! Only an acceptance restarts the hold timeout, so the holds of rejected commands don't add up.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,11 @@ use gerrow_api::ApiError;
 
 use super::admission::Request;
 use super::{Context, Leader, Output, Requester, UplinkNode};
+use crate::MILLISECOND_NS;
 use crate::operation::{FailedRequests, Operation, Reply, SubmitRequest, Successors};
+
+/// Keeps a whole sequence within the 10 s for which a replica waits for the leader.
+const MAX_HOLD_EXTENSION_NS: i64 = 3000 * MILLISECOND_NS;
 
 /// Where the result of a [`Request`] goes.
 #[derive(Clone)]
@@ -22,6 +26,7 @@ pub enum Recipient<R> {
 pub struct Sequence<R> {
     requester: R,
     arrival_ns: i64,
+    hold_extension_ns: i64,
     is_repeated: bool,
     requests: Vec<SubmitRequest>,
     started_count: usize,
@@ -59,8 +64,16 @@ impl<R: Requester> Leader<R> {
         let (failed_requests, results) = Default::default();
         let (requests, now_ns) = (Vec::from_iter([first].into_iter().chain(requests)), context.now.monotonic_ns);
         let arrival_ns = now_ns - age.as_nanos() as i64;
-        let mut sequence =
-            Sequence { requester, arrival_ns, is_repeated, requests, started_count: 0, failed_requests, results };
+        let mut sequence = Sequence {
+            requester,
+            arrival_ns,
+            hold_extension_ns: 0,
+            is_repeated,
+            requests,
+            started_count: 0,
+            failed_requests,
+            results,
+        };
         if is_repeated {
             // P3: an earlier leader has rejected each absent command ahead of a stored one, which it must not follow now.
             let is_stored = |request: &SubmitRequest| self.is_id_stored(context, &request.spec.id, request.aircraft);
@@ -124,6 +137,7 @@ impl<R: Requester> Leader<R> {
         let sequence = self.get_sequence(key);
         if index + 1 == sequence.started_count {
             if is_stored {
+                sequence.hold_extension_ns = (now_ns - sequence.arrival_ns).min(MAX_HOLD_EXTENSION_NS);
                 sequence.failed_requests.observe_status(index, sequence.requests[index].clone(), 200);
             }
             self.start_next_request(key, now_ns);
@@ -145,7 +159,8 @@ impl<R: Requester> Leader<R> {
             }
             sequence.failed_requests.add_overtaken_ids(index, &mut submission);
             let recipient = Recipient::Sequence { key, index };
-            let request = Request::new(Operation::Submit(submission), recipient, sequence.arrival_ns);
+            let mut request = Request::new(Operation::Submit(submission), recipient, sequence.arrival_ns);
+            request.attempt.extend_hold(sequence.hold_extension_ns);
             match self.admit_request(&request, now_ns) {
                 Ok(()) => return self.admission.push_arrival(request),
                 Err(error) => self.get_sequence(key).insert_result(index, Err(error)),

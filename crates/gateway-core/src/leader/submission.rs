@@ -129,6 +129,11 @@ impl<R: Requester> Leader<R> {
         if !is_new_id && attempt.may_hold(now_ns) && is_recovering() {
             return Ok(Progress::Held(HoldCause::Recovery));
         }
+        if is_new_id && self.may_lack_replacement(context, request) {
+            let message = "nothing was stored: issued_at_ms precedes the gateway's start, and the journal may yet fetch a \
+                           later command that replaces this one; retry";
+            return hold_or_fail(attempt.may_hold(now_ns), HoldCause::Recovery, ApiError::Unavailable(message.into()));
+        }
         let own_gap = self.find_gap(context, target).filter(|_| !is_new_id);
         // The clock may have stepped back since a lost commit accepted this request.
         if let (Some(gap), Err(_)) = (own_gap, request.check_issue_time()) {

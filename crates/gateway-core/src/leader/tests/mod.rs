@@ -88,6 +88,23 @@ fn id_that_is_declared_as_generated_passes_a_gap_only_under_the_current_journal_
     assert_eq!(calls.map(|call| call.take_status()), [Some(200), Some(503)]);
 }
 
+/// Bug 1500.
+#[test]
+fn generated_id_waits_for_the_fetch_only_if_a_forgotten_command_may_replace_it() {
+    let mut fleet = TestFleet::new(1);
+    fleet.run_for_ms(500);
+    let cases = [(RESTART_ENGINE, 501), (SET_HEADING, 501), (RESTART_ENGINE, 500), (RELEASE_CARGO, 501)];
+    let calls = cases.map(|(action, age_ms)| {
+        let request = fleet.create_request(0, &format!("{JOURNAL_ID}-{action}-{age_ms}"), action);
+        let issued_at_ms = Some(request.received_at_ms - age_ms);
+        fleet.send_request(Operation::Submit(SubmitRequest { issued_at_ms, ..request }))
+    });
+    for expected in [[None, None, Some(200), Some(200)], [Some(200), Some(200), None, None]] {
+        fleet.run_for_ms(1000);
+        assert_eq!(calls.each_ref().map(|call| call.take_status()), expected);
+    }
+}
+
 /// Bugs 130 and 632.
 #[test]
 fn withdrawn_request_is_performed_only_if_it_need_not_be_held() {
