@@ -17,7 +17,7 @@ def create_restarts(count: int) -> list[Json]:
 
 
 def test_restart_that_waits_for_a_gap_does_not_undo_a_later_fuel_cut(start_fleet: CreateFleet) -> None:
-    """Bug 1521. After the gateway's start, an engine restart waits for the other aircraft's gap, and a fuel cut does not."""
+    """Bug 1521. After a start, an engine restart waits for the other aircraft's gap, and a fuel cut does not."""
     fleet = start_fleet(Topology(aircraft_count=2))
     with ThreadPoolExecutor(1) as executor, fleet.get_process("actuator:cargo", 1).pause():
         fleet.get_process("gateway").kill()
