@@ -3,6 +3,7 @@
 //! A datagram is a header, any number of items and a keyed BLAKE3 hash. Machines are limited by packets and not by
 //! bytes, so one datagram carries the items of many aircraft.
 
+use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 
 use arrayvec::ArrayVec;
@@ -12,7 +13,7 @@ use gerrow_law::discrete::{DiscreteReply, DiscreteRequest};
 use gerrow_law::driver::StorageHealth;
 use gerrow_law::surface::{SurfaceReport, SurfacesActuation};
 use gerrow_physics::ClockReading;
-use gerrow_record::Process;
+use gerrow_record::{FRAME_NS, Process};
 use gerrow_runtime::{DatagramSocket, Endpoint};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,10 @@ const KEEPALIVE_INTERVAL_NS: i64 = 500_000_000;
 const MAX_OUTPUT_SEND_COUNT: usize = 3;
 /// One tick's datagrams with the outputs of about 500 lanes.
 const MAX_ACKNOWLEDGED_COUNT: usize = 16;
+/// A round trip this long is a queue, which a repetition would only lengthen. Two ticks and a lost datagram take less.
+pub(crate) const MIN_CONGESTED_ROUND_TRIP_NS: i64 = 2 * FRAME_NS;
+/// Bounds the send times that are kept for a peer that echoes none.
+const MAX_UNECHOED_COUNT: usize = 1024;
 
 /// The key of a pair of hosts, or of one discrete actuator and its device.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -151,6 +156,12 @@ pub(crate) struct HostConnection {
     sent_ns: Option<i64>,
     /// The echo and the send time of the newest accepted datagram. A peer that restarts has a newer echo.
     received: Option<(i64, i64)>,
+    /// The send times that are later than that echo, oldest first.
+    unechoed_times_ns: VecDeque<i64>,
+    /// The age of the oldest of them when that datagram came, if it shows congestion, and otherwise 0.
+    congested_round_trip_ns: i64,
+    /// The time of the last repetition of an item that the peer had not echoed.
+    probe_ns: Option<i64>,
     /// Of the peer's clock, from that datagram.
     reading: Option<ClockReading>,
     items: Vec<u8>,
@@ -174,6 +185,9 @@ impl HostConnection {
             clock_offset_ns,
             sent_ns: None,
             received: None,
+            unechoed_times_ns: VecDeque::new(),
+            congested_round_trip_ns: 0,
+            probe_ns: None,
             reading: None,
             items: Vec::new(),
             partial_item: (0, Vec::new()),
@@ -191,6 +205,24 @@ impl HostConnection {
 
     pub fn decode_time_ns(&self, encoded_ns: i64) -> i64 {
         encoded_ns.saturating_sub(self.clock_offset_ns)
+    }
+
+    /// Returns the round trip while the path is congested, and otherwise 0.
+    pub fn get_congested_round_trip_ns(&self) -> i64 {
+        self.congested_round_trip_ns
+    }
+
+    /// Returns whether to repeat an item that was sent at `sent_ns`. Until the peer has echoed that time, the item may be in
+    /// a queue. One repetition then serves all items as a probe, whose answer brings the echo.
+    pub fn admit_repetition(&mut self, sent_ns: i64, now_ns: i64) -> bool {
+        let age_ns = now_ns - sent_ns;
+        let is_echoed = self.received.is_some_and(|(echo_ns, _)| echo_ns >= sent_ns + self.clock_offset_ns);
+        let is_probe_due = self.probe_ns.is_none_or(|probe_ns| probe_ns <= sent_ns || now_ns - probe_ns >= age_ns / 2);
+        let is_admitted = age_ns >= 2 * self.congested_round_trip_ns && (is_echoed || is_probe_due);
+        if is_admitted && !is_echoed {
+            self.probe_ns = Some(now_ns);
+        }
+        is_admitted
     }
 
     pub fn queue_item(&mut self, socket: &DatagramSocket, now_ns: i64, aircraft: u32, item: &Item) {
@@ -223,8 +255,12 @@ impl HostConnection {
         }
     }
 
-    /// Queues the outputs that the peer has not acknowledged. Call it once in each tick, before the tick's new outputs.
+    /// Queues the outputs that the peer has not acknowledged, unless the path is congested. Call it once in each tick,
+    /// before the tick's new outputs.
     pub fn repeat_outputs(&mut self, socket: &DatagramSocket, now_ns: i64) {
+        if self.congested_round_trip_ns > 0 {
+            self.unacknowledged_outputs.clear();
+        }
         for index in 0..self.unacknowledged_outputs.len() {
             let UnacknowledgedOutput { aircraft, lane, ref output, .. } = self.unacknowledged_outputs[index];
             self.queue_lane_item(socket, now_ns, (aircraft, lane), LaneMessage::Output(output.clone()));
@@ -316,6 +352,9 @@ impl HostConnection {
         if is_newest {
             self.received = Some((echo_ns, sent_ns));
             self.reading = Some(ClockReading { remote_ns: sent_ns, local_ns: now_ns });
+            self.unechoed_times_ns.retain(|&time_ns| time_ns > echo_ns);
+            let age_ns = self.unechoed_times_ns.front().map_or(0, |time_ns| now_ns + self.clock_offset_ns - time_ns);
+            self.congested_round_trip_ns = if age_ns >= MIN_CONGESTED_ROUND_TRIP_NS { age_ns } else { 0 };
         }
         is_newest
     }
@@ -327,6 +366,9 @@ impl HostConnection {
     fn send_items(&mut self, socket: &DatagramSocket, now_ns: i64, echo_ns: Option<i64>, byte_count: usize) {
         let sent_ns = (now_ns + self.clock_offset_ns).max(self.sent_ns.map_or(0, |sent_ns| sent_ns + 1));
         self.sent_ns = Some(sent_ns);
+        if self.unechoed_times_ns.len() < MAX_UNECHOED_COUNT {
+            self.unechoed_times_ns.push_back(sent_ns);
+        }
         if byte_count > 0 {
             let last_times_ns =
                 self.unacknowledged_outputs.iter_mut().flat_map(|output| output.send_times_ns.last_mut());
@@ -500,6 +542,33 @@ mod tests {
         sender.receive_outputs();
         sender.send_outputs(0..0);
         assert_eq!([(); 2].map(|()| receiver.receive_outputs()), [vec![1], vec![]]);
+    }
+
+    /// Bug 1451.
+    #[test]
+    fn nothing_is_repeated_while_the_echo_shows_a_queue() {
+        let [mut sender, mut receiver] = connect_peers();
+        sender.send_outputs(0..0);
+        let mut send_echo = |sender: &mut Peer, received_count, now_ns| {
+            (0..received_count).for_each(|_| _ = receiver.receive_outputs());
+            receiver.send_items(0, 1);
+            assert!(sender.accept_datagram(now_ns, &sender.receive_datagram()).is_some());
+        };
+        sender.send_outputs(1..2);
+        send_echo(&mut sender, 1, 5 * FRAME_NS);
+        assert_eq!([9, 11].map(|count| sender.connection.admit_repetition(0, count * FRAME_NS)), [false, true]);
+        sender.send_outputs(2..3);
+        assert!(sender.connection.unacknowledged_outputs.iter().map(|entry| entry.output.summary.frame.0).eq([2]));
+        send_echo(&mut sender, 2, 6 * FRAME_NS);
+        assert_eq!([(); 2].map(|()| sender.connection.admit_repetition(0, 6 * FRAME_NS)), [true; 2]);
+    }
+
+    /// Bug 1451.
+    #[test]
+    fn one_repetition_probes_for_all_items_that_the_peer_has_not_echoed() {
+        let [mut sender, _] = connect_peers();
+        assert_eq!([(); 3].map(|()| sender.connection.admit_repetition(100, 105)), [true, false, false]);
+        assert!(sender.connection.admit_repetition(105, 110));
     }
 
     #[test]

@@ -24,7 +24,7 @@ impl Membership {
         self.leaving.iter().chain([&self.current])
     }
 
-    pub(crate) fn list_hosts(&self) -> BTreeSet<usize> {
+    pub fn list_hosts(&self) -> BTreeSet<usize> {
         self.iter_quorums().flat_map(Quorums::list_hosts).collect()
     }
 

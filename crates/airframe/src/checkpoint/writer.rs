@@ -131,3 +131,30 @@ impl CheckpointWriter {
         synced.map(|(write, _)| (write.aircraft, write.snapshot.version)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::checkpoint::CheckpointOwner;
+    use crate::checkpoint::tests::create_snapshot;
+
+    /// Bug 1400. The guard stands for a writer thread that is preempted while it adds its result.
+    #[test]
+    fn reader_does_not_wait_for_a_preempted_writer_and_gets_its_result_later() {
+        let (directory, (wake_sender, wakeups)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let writer = CheckpointWriter::start_threads(1, move || wake_sender.send(()).unwrap()).unwrap();
+        let file = CheckpointFile::new(directory.path(), CheckpointOwner { fleet_id: None, aircraft: 0 });
+        writer.queue_write(CheckpointWrite { aircraft: 0, file, snapshot: create_snapshot(1).into(), is_synced: true });
+        wakeups.recv().unwrap();
+        let (count_sender, counts) = mpsc::channel();
+        let result_count = thread::scope(|scope| {
+            let _guard = writer.results.lock().unwrap();
+            scope.spawn(|| count_sender.send(writer.take_results().len()));
+            counts.recv_timeout(Duration::from_secs(10))
+        });
+        assert_eq!(result_count, Ok(0));
+        assert!(matches!(writer.take_results()[..], [(_, Ok(()))]));
+    }
+}

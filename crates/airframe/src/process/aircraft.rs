@@ -1,13 +1,14 @@
 //! One aircraft's share of a device process: any of its lanes' devices, its sensors' quantities, and its airframe or
 //! a replica of that airframe's checkpoint.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrayvec::ArrayVec;
 use gerrow_device_store::{DiskWrite, LocalCopies, Membership, Quorums, Replica, ReplicaRequest, Snapshot, Version};
 use gerrow_law::ChainRecordId;
-use gerrow_law::discrete::DiscreteRequest;
+use gerrow_law::discrete::{DiscreteOperation, DiscreteRequest};
 use gerrow_law::driver::StorageHealth;
 use gerrow_law::surface::{Epoch, MAX_LANE_COUNT, SurfaceReport};
 use gerrow_physics::external::PhysicsReply;
@@ -22,11 +23,17 @@ use crate::checkpoint::{CheckpointFile, CheckpointOwner, CheckpointWrite, get_wr
 use crate::lane_message::LaneNews;
 use crate::link::{AirframeLink, Arrival};
 use crate::local_replica::LocalReplica;
-use crate::network::Item;
+use crate::network::{HostConnection, Item};
 use crate::{Airframe, AirframeAction, AirframeConfig, AnyPhysics, LaneMessage, check_arrival};
 
 /// The parts of a report whose change wakes the lanes' hosts: the epoch, the tokens and what is durable.
 type ReportNews = (Epoch, [Option<u64>; MAX_LANE_COUNT], Sequence, Option<ChainRecordId>);
+
+/// The snapshot's version and the sync number of a replica's write, or `None` for a read.
+type WriteKey = Option<(Version, u64)>;
+
+/// A lane behind a queue asks for a report in each frame. On a congested path, one without news is sent only this often.
+const CONGESTED_REPORT_INTERVAL_NS: i64 = 9 * FRAME_NS;
 
 /// The disk is failing once no write has succeeded for this long since one was queued. That covers errors and stalls.
 const WRITE_TIMEOUT_NS: i64 = 5_000_000_000;
@@ -58,10 +65,16 @@ pub(super) struct ServedAircraft {
     airframe_host: usize,
     lane_hosts: Vec<usize>,
     sensor_hosts: Vec<usize>,
+    /// The hosts of the replicas, if an effect waits for their barrier.
+    barrier_hosts: Vec<usize>,
     file: CheckpointFile,
     /// From the first write that was queued after the last successful one: the time of the last tick, and how long this
     /// process has run since.
     pending_write_ns: Option<(i64, i64)>,
+    /// By host, the last request that was sent to its replica, and its time.
+    replica_requests: BTreeMap<usize, (WriteKey, i64)>,
+    /// When a report was last sent to every lane's host.
+    report_ns: i64,
     state: AirframeState,
 }
 
@@ -95,8 +108,11 @@ impl ServedAircraft {
             airframe_host,
             lane_hosts: Vec::new(),
             sensor_hosts: Vec::new(),
+            barrier_hosts: Vec::new(),
             file,
             pending_write_ns: None,
+            replica_requests: BTreeMap::new(),
+            report_ns: io.now_ns,
             state,
         };
         aircraft.replace_placement(placement, link, io);
@@ -115,7 +131,14 @@ impl ServedAircraft {
             (link, placement.version, placement.leaving_replicas.is_some());
         (self.lane_hosts, self.sensor_hosts) = (placement.list_hosts(lanes), placement.list_hosts(&Process::SENSORS));
         match &mut self.state {
-            AirframeState::Local(airframe, _) => airframe.replace_membership(create_membership(placement, io)),
+            AirframeState::Local(airframe, _) => {
+                let membership = create_membership(placement, io);
+                self.barrier_hosts.clear();
+                if membership.current.has_barriers() {
+                    self.barrier_hosts.extend(membership.current.list_hosts());
+                }
+                airframe.replace_membership(membership);
+            }
             AirframeState::Remote(replica) => replica.observe_configuration(placement.version),
         }
     }
@@ -196,8 +219,16 @@ impl ServedAircraft {
         }
     }
 
-    pub fn handle_request(&mut self, actuator: Process, request: &DiscreteRequest, io: &mut ProcessIo) {
-        self.call_airframe(io, |airframe, host_ns| airframe.handle_request(host_ns, actuator, request));
+    pub fn handle_request(&mut self, actuator: Process, mut request: DiscreteRequest, io: &mut ProcessIo) {
+        // An effect that misses its deadline at the barrier is replicated twice for nothing, which sustains a congestion.
+        let connections = self.barrier_hosts.iter().filter_map(|host_index| io.connections.get(host_index));
+        if let DiscreteOperation::Execute(actuation) = &mut request.operation
+            && let Some(round_trip_ns) = connections.map(HostConnection::get_congested_round_trip_ns).min()
+            && actuation.deadline_ns < io.now_ns + round_trip_ns
+        {
+            actuation.deadline_ns = i64::MIN;
+        }
+        self.call_airframe(io, |airframe, host_ns| airframe.handle_request(host_ns, actuator, &request));
     }
 
     pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, io: &mut ProcessIo) {
@@ -332,6 +363,17 @@ impl ServedAircraft {
                 memories.for_each(|memory| memory.write_last_output(&output));
             }
             AirframeAction::RequestReplica(host_index, request) => {
+                let key = match &request {
+                    ReplicaRequest::Read { .. } => None,
+                    ReplicaRequest::Write { snapshot, sync_number, .. } => Some((snapshot.version, *sync_number)),
+                };
+                let last_request = self.replica_requests.get(&host_index).filter(|(last_key, _)| *last_key == key);
+                if let Some(((_, sent_ns), connection)) = last_request.zip(io.connections.get_mut(&host_index))
+                    && !connection.admit_repetition(*sent_ns, io.now_ns)
+                {
+                    return;
+                }
+                self.replica_requests.insert(host_index, (key, io.now_ns));
                 if matches!(request, ReplicaRequest::Write { is_awaited: true, .. }) {
                     io.mark_urgent(&[host_index]);
                 }
@@ -348,11 +390,21 @@ impl ServedAircraft {
     fn publish_report(&mut self, report: Box<SurfaceReport>, io: &mut ProcessIo) {
         let tokens = report.grants.map(|grant| Some(grant?.fencing_token));
         let news = (report.epoch, tokens, report.durable_sequence, report.durable_mark);
-        if std::mem::replace(&mut self.last_news, news) != news {
+        let has_news = std::mem::replace(&mut self.last_news, news) != news;
+        if has_news {
             io.mark_urgent(&self.lane_hosts);
         }
         self.link.write_report(&report);
-        io.queue_item(&self.lane_hosts, self.number, &Item::Report { report, storage: self.link.get_storage_health() });
+        let is_due = has_news || io.now_ns - self.report_ns >= CONGESTED_REPORT_INTERVAL_NS;
+        if is_due {
+            self.report_ns = io.now_ns;
+        }
+        let item = Item::Report { report, storage: self.link.get_storage_health() };
+        for host_index in &self.lane_hosts {
+            if is_due || io.connections.get(host_index).is_some_and(|path| path.get_congested_round_trip_ns() == 0) {
+                io.queue_item(&[*host_index], self.number, &item);
+            }
+        }
     }
 
     fn queue_write(&self, DiskWrite { snapshot, is_synced }: DiskWrite, io: &ProcessIo) {

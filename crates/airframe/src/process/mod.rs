@@ -175,7 +175,7 @@ impl DeviceProcess {
                 {
                     *deadline_ns = i64::MIN;
                 }
-                aircraft.handle_request(process, &request, io);
+                aircraft.handle_request(process, request, io);
             }
         }
         is_woken

@@ -10,9 +10,9 @@ mod messages;
 
 use std::sync::Arc;
 
-use gerrow_law::discrete::{DiscreteOperation, DiscreteRequest};
+use gerrow_law::discrete::{DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus};
 use gerrow_law::physics::format_effect_arguments;
-use gerrow_law::{FRAME_NS, FieldList, MemoryId};
+use gerrow_law::{FRAME_NS, FieldList, MemoryId, Sequence};
 use gerrow_record::Process;
 
 use self::commands::CommandRelay;
@@ -27,9 +27,9 @@ use crate::{
     StoredFreshness, StoredPhysics, describe_effect,
 };
 
-/// After this many unanswered frames, no effect starts.
+/// After this many frames without a reply, no effect starts. A reply whose model is this many steps behind is late.
 const MAX_UNANSWERED_FRAMES: u64 = 3;
-/// After this long without a reply that would permit an effect, the sensors fall silent and the aircraft enters the safe state.
+/// After this long without a reply that is not late, the sensors fall silent and the aircraft enters the safe state.
 const REPLY_TIMEOUT_NS: i64 = 1_000_000_000;
 /// Counters start at or below this, and so stay among the integers that every JSON parser holds exactly.
 const MAX_FIRST_COUNT: u64 = 1 << 52;
@@ -48,7 +48,8 @@ struct RunningModel {
     memory_id: MemoryId,
     /// From the reply that waited least, so that a stall of this process doesn't shorten later deadlines.
     reading: ClockReading,
-    answered_step: u64,
+    /// The running time of the last reply, late or not.
+    replied_ns: i64,
 }
 
 impl RunningModel {
@@ -73,6 +74,8 @@ pub struct ExternalPhysics {
     answered_number: u64,
     /// The running time of the last reply of a model that was not behind, or else of the start. `None` after the timeout.
     answered_ns: Option<i64>,
+    /// The highest command about which an actuator has asked this boot.
+    requested_through: Sequence,
 }
 
 impl ExternalPhysics {
@@ -89,6 +92,7 @@ impl ExternalPhysics {
             request_numbers: 0..0,
             answered_number: 0,
             answered_ns: None,
+            requested_through: Sequence(0),
         }
     }
 
@@ -141,7 +145,7 @@ impl ExternalPhysics {
             }
             _ => self.stored.step = model.step.min(2 * MAX_FIRST_COUNT),
         }
-        self.connection = Connection::Running(RunningModel { memory_id, reading, answered_step: model.step });
+        self.connection = Connection::Running(RunningModel { memory_id, reading, replied_ns: call.time.running_ns });
         // A model that stays behind takes no effect, and stands still once its requests miss their deadlines.
         if self.stored.step.saturating_sub(model.step) < MAX_UNANSWERED_FRAMES {
             self.answered_ns = Some(call.time.running_ns);
@@ -173,11 +177,10 @@ impl ExternalPhysics {
         request_number
     }
 
-    /// Returns whether the server is neither silent nor behind the requested step.
+    /// Returns whether the server is not silent, and the sensors aren't either. An aircraft that flies on late replies must
+    /// take effects too, and the server judges their deadlines.
     fn is_ready(&self, model: &RunningModel, running_ns: i64) -> bool {
-        let silent_frames =
-            self.answered_ns.map_or(u64::MAX, |answered_ns| ((running_ns - answered_ns) / FRAME_NS) as u64);
-        silent_frames.max(self.stored.step.saturating_sub(model.answered_step)) < MAX_UNANSWERED_FRAMES
+        self.answered_ns.is_some() && running_ns - model.replied_ns < MAX_UNANSWERED_FRAMES as i64 * FRAME_NS
     }
 }
 
@@ -241,7 +244,23 @@ impl Physics for ExternalPhysics {
         }
         let is_new = !has_occurred && memory.find_outcome(sequence).is_none();
         let may_execute = names_model && is_ready && is_new && request.slot_version == memory.slot_version;
+        let is_first_request = sequence > self.requested_through.max(self.stored.forwarding.forwarded_through);
+        self.requested_through = self.requested_through.max(sequence);
         let operation = match &request.operation {
+            // P3: the query's round trip and the actuation's delay may not both fit the window. This answer is not final,
+            // and the server decides about the actuation.
+            DiscreteOperation::Query if may_execute && is_first_request => {
+                let reply = DiscreteReply {
+                    id: request.id,
+                    memory_id: model.memory_id,
+                    status: ExecutionStatus::Executable,
+                    high_water_mark: memory.high_water_mark,
+                    durable_mark: None,
+                    is_mark_proven: false,
+                };
+                call.send_output(PhysicsOutput::Reply(actuator, reply));
+                Operation::Query
+            }
             DiscreteOperation::Execute(actuation)
                 if may_execute
                     && call.time.host_ns < actuation.deadline_ns

@@ -216,3 +216,21 @@ fn reply_has_any_names_and_absent_values_and_an_invalid_one_names_its_cause() {
         assert_eq!(matches!(error, ReplyError::Incompatible(_)), is_incompatible, "{error}");
     }
 }
+
+/// Bug 1274.
+#[test]
+fn p3_fuel_cut_executes_at_once_while_the_aircraft_flies_on_mostly_late_replies() {
+    let mut flight = start_flight(0, ONE_HOST, External);
+    flight.expiry_probability = 0.0;
+    let memory_id = flight.call_device(Process::FUEL, MemoryId::NONE, DiscreteOperation::Query).memory_id;
+    for delay_ms in [68, 50, 68] {
+        flight.world.request_delay_ns = delay_ms * 1_000_000;
+        flight.advance_time(200);
+    }
+    assert!(flight.world.has_quantities);
+    let start_ns = flight.world.now_ns;
+    flight.submit_signed_command(CUT_FUEL_VALVE, memory_id);
+    flight.advance_until(|flight| !flight.world.get_effects().is_empty() || !flight.world.has_quantities);
+    let delay_ms = (flight.world.now_ns - start_ns) / 1_000_000;
+    assert!(delay_ms <= 100 && flight.world.get_effects().len() == 1, "delay_ms {delay_ms}");
+}

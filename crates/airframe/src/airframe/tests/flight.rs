@@ -80,6 +80,12 @@ impl Flight {
         self.command = Some(Command { sequence, action, memory_id: MemoryId::NONE, stage, status });
     }
 
+    /// Submits a command that already names `memory_id`.
+    pub fn submit_signed_command(&mut self, action: CommandAction, memory_id: MemoryId) {
+        self.submit_command(action);
+        self.command = self.command.map(|command| Command { memory_id, stage: Stage::Signed, ..command });
+    }
+
     /// Submits a command, and returns once its first actuation has reached the airframe.
     pub fn actuate_command(&mut self, action: CommandAction) {
         self.submit_command(action);
