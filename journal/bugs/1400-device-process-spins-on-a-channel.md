@@ -9,6 +9,6 @@ The senders have normal priority, so one that is preempted there gets no core fr
 
 **Fix.** The results are a vector under a mutex, which the device process only tries to lock.
 
-**Test.** None, since the window is a few instructions. The stall did not recur in the later runs of [core-shedding.md](../decisions/core-shedding.md).
+**Test.** `reader_does_not_wait_for_a_preempted_writer_and_gets_its_result_later` holds the lock as a preempted thread would. It guards the rule, and not the original window of a few instructions. The stall did not recur in the later runs of [core-shedding.md](../decisions/core-shedding.md).
 
 **The same kind elsewhere.** An onboard process polls its storage thread likewise, and its watchdog ends such a spin after a frame. The gateway's driver and the recorder's drain do so on a dense host, below all frames; they are unchanged.
