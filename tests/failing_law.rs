@@ -32,6 +32,9 @@ const DELAY_FILE_NAME: &str = "fail-after-reset";
 const SPARED_FRAME_COUNT: u32 = 3;
 /// With this heading, the law then sleeps through a frame in each call.
 const OVERRUN_HEADING_DEG: usize = 300;
+/// With this heading, the law prints `LINE_BYTES` in each call.
+const PRINTING_HEADING_DEG: usize = 310;
+const LINE_BYTES: usize = 5000;
 /// While this file exists, the law aborts if it has only one sample.
 const SENSOR_FILE_NAME: &str = "needs-two-sensors";
 
@@ -81,6 +84,9 @@ impl ControlLaw for FailingLaw {
         }
         let heading_deg = setpoints.heading_deg as usize;
         *frame_count += 1;
+        if heading_deg == PRINTING_HEADING_DEG {
+            println!("{}", "x".repeat(LINE_BYTES));
+        }
         if *frame_count <= SPARED_FRAME_COUNT && Path::new(DELAY_FILE_NAME).exists() {
             return Output { throttle: 0.4 };
         }
@@ -232,6 +238,21 @@ fn check_crash_on_samples(computes_reset: bool) {
     println!("test failing_law: crash on samples ... ok");
 }
 
+/// Bug 1035: the three channels print 3 MB while nothing reads their pipe.
+fn check_printing_with_stopped_supervisor() {
+    let directory = tempfile::tempdir().unwrap();
+    let service = start_fleet(directory.path());
+    service.wait_until_healthy(None);
+    execute_heading(directory.path(), &service, PRINTING_HEADING_DEG);
+    send_signal(service.supervisor.id(), Signal::STOP);
+    std::thread::sleep(Duration::from_secs(4));
+    service.wait_for_aircraft(|aircraft| aircraft["mode"] == "flying");
+    assert_eq!(service.set_heading("meanwhile"), "executed");
+    send_signal(service.supervisor.id(), Signal::CONT);
+    service.wait_for_output("output of the processes was dropped");
+    println!("test failing_law: printing with a stopped supervisor ... ok");
+}
+
 /// `determinism` gives a verdict on a law that prints, names the frame in which one crashes, and finds a stored first input.
 fn check_determinism_verdicts() {
     for (call_limit, exit_code, expected) in [
@@ -253,6 +274,7 @@ fn main() -> ExitCode {
         return gerrow::run_command_line(FailingLaw);
     }
     check_determinism_verdicts();
+    check_printing_with_stopped_supervisor();
     check_late_overrun();
     check_crash_on_samples(false);
     check_crash_on_samples(true);

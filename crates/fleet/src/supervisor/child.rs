@@ -28,6 +28,7 @@ use super::actuator_logs::read_actuator_entries;
 use super::create_signal_flag;
 use super::devices::Drivers;
 use super::launch::{GatewayLaunch, Launch, Membership};
+use super::output_limiter::OutputLimiter;
 
 /// Runs the state machines of a process. The testbed's executor wraps them in its fault injector.
 pub trait Executor {
@@ -162,13 +163,17 @@ impl OnboardProcess<'_> {
                 .with_run_store(run_store.clone())
         };
         let mut node = wrap_node(config, Arc::clone(law), &create_node);
+        let mut output_limiter = OutputLimiter::open_pipe(std::io::stderr()).ok();
         // Start-up work is done at normal priority on any core, where it delays no frame.
         enter_frame_scheduling(launch.core, launch.priority);
         if launch.priority.is_none() {
             // The running thread may be about to pass on this process's next datagram (journal/decisions/normal-priority.md).
             let _ = disable_wakeup_preemption();
         }
-        event_loop.run_node(&mut node, &mut finish_actions)
+        event_loop.run_node(&mut node, &mut |node| {
+            finish_actions(node);
+            output_limiter.iter_mut().for_each(OutputLimiter::limit_backlog);
+        })
     }
 }
 

@@ -23,6 +23,7 @@ mod limits;
 mod log;
 mod manifest_writer;
 mod options;
+mod output_limiter;
 mod ownership;
 mod plan;
 mod ports;
