@@ -6,12 +6,13 @@
 //!
 //! | Signal | Action |
 //! |---|---|
-//! | A thread below all real-time work has not run for several cycles. | A part of the aircraft is suspended at once. |
+//! | A thread below the frames has not run for several cycles. | A part of the aircraft is suspended at once. |
 //! | The measured CPU time of a frame | It gives the number of aircraft that fit, in both directions. |
 //!
 //! Both count only the fleet's own CPU time, so a stall, other programs, and a paused or dead process suspend nothing.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -22,21 +23,28 @@ use std::time::Duration;
 
 use gerrow_record::{FRAME_NS, ProcessSet};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_runtime::process::{enter_frame_scheduling, read_cpu_time_ns};
+use gerrow_runtime::process::{enter_frame_scheduling, read_cpu_time_ns, replace_realtime_priority};
 use gerrow_runtime::recorder::Ring;
 use gerrow_runtime::watchdog::OVERRUN_PRIORITY;
 use rustix::process::Signal;
 
 use super::promotion::{ScheduledAircraft, SharedPid};
+use super::scheduling::MIN_FRAME_PRIORITY;
 
 /// A core with fewer aircraft is saturated only by a faulty process, which suspension does not stop.
 const MIN_AIRCRAFT_COUNT: usize = 4;
 /// A lane's first outputs may come too late to move the surface.
 const MIN_FLOWN_FRAME_COUNT: u64 = 5;
-/// Above a process that the watchdog has lowered.
-const PROBE_PRIORITY: i32 = OVERRUN_PRIORITY + 1;
-/// The consecutive saturated cycles before each suspension. The first takes twice as many, since a backlog follows a stall.
+/// Until a frame's cost is known, only the probe can show that the frames and the services together fill the core.
+const INITIAL_PROBE_PRIORITY: i32 = OVERRUN_PRIORITY + 1;
+/// From then on. Another program's loop below the frames would also take the time that a suspension frees.
+const PROBE_PRIORITY: i32 = MIN_FRAME_PRIORITY - 1;
+/// The saturated cycles over which the aircraft's share is measured. The first suspension takes twice as many, since a
+/// backlog follows a stall.
 const SATURATED_CYCLE_COUNT: u32 = 4;
+/// The cycles between two suspensions of one saturation. An aircraft's computers look for its stopped processes, so it
+/// is still costly in its first suspended frames.
+const SUSPENSION_INTERVAL_CYCLE_COUNT: u32 = 16;
 /// Those before the first suspension on a core whose frames are not known to exceed it. A cold start, a slow
 /// moment or one babbling process can saturate it too, and costs fewer frames than a suspension.
 const UNEXPECTED_SATURATION_CYCLE_COUNT: u32 = 40;
@@ -54,7 +62,7 @@ const FULL_UTILIZATION: f64 = 0.92;
 const PARTIAL_UTILIZATION: f64 = 0.86;
 /// Aircraft are suspended once the utilization has exceeded its limit by this in two consecutive intervals.
 const UTILIZATION_MARGIN: f64 = 0.05;
-/// The longest delay of a resumption, in intervals. The delay doubles with each suspension that follows a resumption.
+/// The longest delay of a resumption, in intervals. The delay doubles with each saturation that follows a resumption.
 const MAX_DELAY_INTERVAL_COUNT: u32 = 16;
 
 pub fn get_suspendable_processes() -> ProcessSet {
@@ -89,7 +97,7 @@ pub struct SheddingContext {
 struct Costs {
     /// Of the median aircraft that flew throughout.
     flying_share: f64,
-    /// Of the median suspended aircraft.
+    /// Of the median aircraft that was already suspended before the previous interval.
     suspended_share: f64,
     service_share: f64,
 }
@@ -100,10 +108,14 @@ struct Policy {
     suspended_count: usize,
     /// Of all aircraft, as last predicted.
     demand: f64,
+    /// Those that don't fit, as last predicted.
+    needed_count: usize,
     was_overloaded: bool,
-    /// The intervals since the last suspension.
+    /// The intervals since a saturation last suspended aircraft.
     stable_interval_count: u32,
     delay_interval_count: u32,
+    /// Those that stay suspended for the delay. A saturation's later suspensions mostly serve to end its backlog.
+    delayed_count: usize,
     has_resumed: bool,
 }
 
@@ -114,9 +126,12 @@ impl Policy {
         } else if self.has_resumed {
             self.delay_interval_count = (2 * self.delay_interval_count).clamp(1, MAX_DELAY_INTERVAL_COUNT);
         }
+        let is_first = self.stable_interval_count > 0 || self.suspended_count == 0;
         *self = Self {
             suspended_count,
+            delayed_count: if is_first { suspended_count } else { self.delayed_count },
             demand: self.demand,
+            needed_count: self.needed_count,
             delay_interval_count: self.delay_interval_count,
             ..Self::default()
         };
@@ -125,12 +140,17 @@ impl Policy {
     /// The core has been saturated for `cycle_count` cycles, and its aircraft have used `aircraft_share` of the last ones.
     fn handle_saturation(&mut self, aircraft_count: usize, aircraft_share: f64, cycle_count: u32) {
         let is_expected = self.suspended_count > 0 || self.demand > FULL_UTILIZATION;
-        if !is_expected && cycle_count < UNEXPECTED_SATURATION_CYCLE_COUNT {
+        let first_cycle_count = if is_expected { 2 * SATURATED_CYCLE_COUNT } else { UNEXPECTED_SATURATION_CYCLE_COUNT };
+        // Without known costs, the overload may be of any size.
+        let interval_count = if self.demand > 0.0 { SUSPENSION_INTERVAL_CYCLE_COUNT } else { SATURATED_CYCLE_COUNT };
+        let excess_cycle_count = cycle_count.checked_sub(first_cycle_count);
+        if !excess_cycle_count.is_some_and(|count| count.is_multiple_of(interval_count)) {
             return;
         }
         let running_count = aircraft_count.saturating_sub(self.suspended_count);
         if aircraft_share >= MIN_SATURATING_SHARE && running_count > 1 {
-            self.suspend_aircraft(self.suspended_count + running_count.div_ceil(SUSPENSION_DIVISOR));
+            let suspended_count = self.suspended_count + running_count.div_ceil(SUSPENSION_DIVISOR);
+            self.suspend_aircraft(suspended_count.max(self.needed_count));
         }
     }
 
@@ -146,12 +166,16 @@ impl Policy {
             (0..max_count).find(|&count| predict_utilization(count) <= get_limit(count)).unwrap_or(max_count);
         let is_overloaded = needed_count > self.suspended_count
             && predict_utilization(self.suspended_count) > get_limit(self.suspended_count) + UTILIZATION_MARGIN;
-        self.demand = predict_utilization(0);
+        (self.demand, self.needed_count) = (predict_utilization(0), needed_count);
         self.stable_interval_count = self.stable_interval_count.saturating_add(1);
+        // A frame costs more on a busier machine, so an interval resumes half of those that seem to fit, unless all do.
+        let target_count = if needed_count == 0 { 0 } else { needed_count.midpoint(self.suspended_count) };
+        let is_delayed = self.stable_interval_count <= self.delay_interval_count;
+        let target_count = target_count.max(if is_delayed { self.delayed_count } else { 0 });
         if std::mem::replace(&mut self.was_overloaded, is_overloaded) && is_overloaded {
-            self.suspend_aircraft(needed_count);
-        } else if needed_count < self.suspended_count && self.stable_interval_count > self.delay_interval_count {
-            (self.suspended_count, self.has_resumed) = (needed_count, true);
+            (self.suspended_count, self.was_overloaded) = (needed_count, false);
+        } else if target_count < self.suspended_count {
+            (self.suspended_count, self.has_resumed) = (target_count, true);
         }
     }
 }
@@ -218,9 +242,10 @@ fn stop_processes(aircraft: &ScheduledAircraft) {
     suspendable.for_each(|(_, pid)| pid.send_signal(Signal::STOP));
 }
 
-/// A thread that runs only when its core has no other real-time work. It takes no lock, so its starvation blocks nobody.
+/// A thread that runs only when its core has no frame to compute. It takes no lock, so its starvation blocks nobody.
 struct IdleProbe {
     thread: Thread,
+    thread_id: u32,
     is_waiting: Arc<AtomicBool>,
 }
 
@@ -228,17 +253,21 @@ impl IdleProbe {
     fn start_thread(core: usize) -> io::Result<Self> {
         let is_waiting = Arc::new(AtomicBool::new(false));
         let weak_flag = Arc::downgrade(&is_waiting);
-        let (start_sender, start) = mpsc::channel::<()>();
+        let (start_sender, start) = mpsc::channel();
         let handle = thread::Builder::new().name("idle-probe".into()).spawn(move || {
-            enter_frame_scheduling(Some(core), Some(PROBE_PRIORITY));
-            drop(start_sender);
+            enter_frame_scheduling(Some(core), Some(INITIAL_PROBE_PRIORITY));
+            let _ = start_sender.send(rustix::thread::gettid().as_raw_pid() as u32);
             while weak_flag.upgrade().map(|is_waiting| is_waiting.store(false, Relaxed)).is_some() {
                 thread::park_timeout(Duration::from_secs(1));
             }
         })?;
         // At normal priority it would take other programs' load for saturation.
-        let _ = start.recv();
-        Ok(Self { thread: handle.thread().clone(), is_waiting })
+        let thread_id = start.recv().map_err(io::Error::other)?;
+        Ok(Self { thread: handle.thread().clone(), thread_id, is_waiting })
+    }
+
+    fn raise_priority(&self) {
+        replace_realtime_priority(self.thread_id, INITIAL_PROBE_PRIORITY, PROBE_PRIORITY);
     }
 
     /// Wakes the thread, and returns whether it has not run since the previous call.
@@ -253,7 +282,10 @@ pub struct CoreShedder {
     context: SheddingContext,
     probe: IdleProbe,
     policy: Policy,
-    suspended: BTreeSet<u32>,
+    /// Of the last interval in which an aircraft flew.
+    costs: Costs,
+    /// By aircraft, the time of its suspension.
+    suspended: BTreeMap<u32, i64>,
     saturated_cycle_count: u32,
     interval_cycle_count: u32,
     /// From the start of the interval, and of the saturated cycles.
@@ -270,6 +302,7 @@ impl CoreShedder {
             context,
             probe,
             policy,
+            costs: Costs::default(),
             suspended,
             saturated_cycle_count,
             interval_cycle_count,
@@ -279,13 +312,13 @@ impl CoreShedder {
     }
 
     pub fn is_suspended(&self, aircraft: u32) -> bool {
-        self.suspended.contains(&aircraft)
+        self.suspended.contains_key(&aircraft)
     }
 
     /// Follows a change of the core's aircraft or of their processes.
     pub fn replace_aircraft(&mut self, aircraft: &[ScheduledAircraft], context: SheddingContext) {
-        let is_absent = |&number: &u32| aircraft.iter().all(|aircraft| aircraft.number != number);
-        for aircraft in self.suspended.extract_if(.., is_absent) {
+        let is_absent = |&number: &u32, _: &mut i64| aircraft.iter().all(|aircraft| aircraft.number != number);
+        for (aircraft, _) in self.suspended.extract_if(.., is_absent) {
             let _ = context.decisions.send(Decision::Resume { aircraft });
         }
         (self.context, self.interval_start, self.saturation_start) = (context, Sample::default(), Sample::default());
@@ -313,7 +346,8 @@ impl CoreShedder {
         } else if self.interval_cycle_count >= INTERVAL_CYCLE_COUNT && !is_saturated {
             let sample = Sample::read_counters(aircraft, &self.context.service_pids);
             if !self.interval_start.aircraft.is_empty() {
-                self.policy.handle_interval(aircraft.len(), self.measure_costs(aircraft, &sample));
+                self.update_costs(self.measure_costs(aircraft, &sample));
+                self.policy.handle_interval(aircraft.len(), self.costs);
             }
             (self.interval_start, self.interval_cycle_count) = (sample, 0);
         }
@@ -322,13 +356,22 @@ impl CoreShedder {
         }
     }
 
+    /// An interval in which no aircraft flew throughout, as with a stall, says nothing about a frame's cost.
+    fn update_costs(&mut self, costs: Costs) {
+        if costs.flying_share > 0.0 {
+            self.costs = costs;
+            self.probe.raise_priority();
+        }
+    }
+
     fn measure_costs(&self, aircraft: &[ScheduledAircraft], sample: &Sample) -> Costs {
         let start = &self.interval_start;
+        let settled_ns = start.time_ns - i64::from(INTERVAL_CYCLE_COUNT) * FRAME_NS;
         let (mut flying_shares, mut suspended_shares) = (Vec::new(), Vec::new());
         for (aircraft, (share, applied_share)) in aircraft.iter().zip(sample.iter_shares(start)) {
             if applied_share >= 0.8 {
                 flying_shares.push(share);
-            } else if self.is_suspended(aircraft.number) {
+            } else if self.suspended.get(&aircraft.number).is_some_and(|&time_ns| time_ns < settled_ns) {
                 suspended_shares.push(share);
             }
         }
@@ -347,16 +390,17 @@ impl CoreShedder {
         let indexes = sort_for_suspension(&numbers, self.context.aircraft_core_count, has_flown);
         let (suspended_indexes, running_indexes) = indexes.split_at(self.policy.suspended_count.min(indexes.len()));
         for aircraft in suspended_indexes.iter().map(|&index| &aircraft[index]) {
-            if self.suspended.insert(aircraft.number) {
+            if let Entry::Vacant(entry) = self.suspended.entry(aircraft.number) {
                 stop_processes(aircraft);
-                let decision = Decision::Suspended { aircraft: aircraft.number, time_ns: read_monotonic_ns() };
+                let decision =
+                    Decision::Suspended { aircraft: aircraft.number, time_ns: *entry.insert(read_monotonic_ns()) };
                 let _ = self.context.decisions.send(decision);
             }
         }
         // A resumption takes the CPU time of several frames, so a cycle has at most one.
         let mut numbers = running_indexes.iter().rev().map(|&index| aircraft[index].number);
         if self.saturated_cycle_count == 0
-            && let Some(aircraft) = numbers.find(|number| self.suspended.remove(number))
+            && let Some(aircraft) = numbers.find(|number| self.suspended.remove(number).is_some())
         {
             let _ = self.context.decisions.send(Decision::Resume { aircraft });
         }
@@ -439,19 +483,100 @@ mod tests {
         assert_eq!(count_delay_intervals(&mut policy), 0);
     }
 
-    /// Bug 1491.
-    #[test]
-    fn loop_that_the_watchdog_has_lowered_is_no_saturation() {
+    /// Returns its core, and a shedder that has measured `intervals`.
+    fn start_shedder(intervals: &[Costs]) -> (usize, CoreShedder) {
         let core = *gerrow_runtime::process::list_allowed_cores().unwrap().last().unwrap();
-        let probe = IdleProbe::start_thread(core).unwrap();
+        let (decisions, service_pids) = (mpsc::channel().0, Arc::default());
+        let context = SheddingContext { decisions, service_pids, aircraft_core_count: 1, free_core_count: 0 };
+        let mut shedder = CoreShedder::start_probe(core, context).unwrap();
+        intervals.iter().for_each(|&costs| shedder.update_costs(costs));
+        (core, shedder)
+    }
+
+    /// Returns whether the probe runs while another thread of its core loops at `priority`.
+    fn is_probe_running_beside_loop(priority: i32, intervals: &[Costs]) -> bool {
+        let (core, CoreShedder { probe, .. }) = start_shedder(intervals);
         let run_loop = move || {
-            enter_frame_scheduling(Some(core), Some(OVERRUN_PRIORITY));
+            enter_frame_scheduling(Some(core), Some(priority));
             let start = std::time::Instant::now();
             // The first poll only wakes the probe.
             let polls = std::iter::repeat_with(|| probe.poll_saturation()).skip(1);
             polls.take_while(|_| start.elapsed() < Duration::from_millis(500)).any(|is_saturated| !is_saturated)
         };
-        assert!(thread::spawn(run_loop).join().unwrap(), "the probe did not run during the loop");
+        thread::spawn(run_loop).join().unwrap()
+    }
+
+    /// Bug 1491.
+    #[test]
+    fn loop_that_the_watchdog_has_lowered_is_no_saturation() {
+        assert!(is_probe_running_beside_loop(OVERRUN_PRIORITY, &[]));
+    }
+
+    /// Bug 1493.
+    #[test]
+    fn loop_of_another_program_below_the_frames_is_no_saturation() {
+        for priority in [5, 9] {
+            assert!(is_probe_running_beside_loop(priority, &[create_costs(0.7)]), "priority {priority}");
+        }
+    }
+
+    /// Bug 1010: after a stall of 0.1 s, all aircraft seemed to fit, and their resumption saturated the core.
+    #[test]
+    fn interval_without_a_flying_aircraft_keeps_the_known_costs() {
+        let (_, shedder) = start_shedder(&[create_costs(1.4), Costs::default()]);
+        assert_eq!(shedder.costs.flying_share, create_costs(1.4).flying_share);
+    }
+
+    /// Reports a saturation of `cycle_count` cycles, as [`CoreShedder::observe_cycle`] does.
+    fn run_saturation(policy: &mut Policy, cycle_count: u32) {
+        let cycle_counts = (2 * SATURATED_CYCLE_COUNT..=cycle_count).step_by(SATURATED_CYCLE_COUNT as usize);
+        cycle_counts.for_each(|count| policy.handle_saturation(AIRCRAFT_COUNT, 0.9, count));
+    }
+
+    /// Bug 1010: a backlog of 0.4 s suspended 57% of the running aircraft.
+    #[test]
+    fn saturation_waits_for_the_effect_of_each_suspension() {
+        for (cycle_count, expected_count) in [(20, 9), (24, 16), (40, 22)] {
+            let mut policy = Policy::default();
+            run_intervals(&mut policy, &[0.95]);
+            run_saturation(&mut policy, cycle_count);
+            assert_eq!(policy.suspended_count, expected_count);
+        }
+    }
+
+    #[test]
+    fn saturation_does_not_wait_with_a_large_or_unknown_overload() {
+        for (demands, cycle_count, expected_count) in [(&[1.4][..], 8, 24), (&[], 48, 22)] {
+            let mut policy = Policy::default();
+            run_intervals(&mut policy, demands);
+            run_saturation(&mut policy, cycle_count);
+            assert_eq!(policy.suspended_count, expected_count);
+        }
+    }
+
+    /// Bug 1010: they stayed suspended for up to 8 s, on a core that was half idle.
+    #[test]
+    fn delay_holds_only_the_first_suspension_of_a_saturation() {
+        let mut policy = Policy { delay_interval_count: MAX_DELAY_INTERVAL_COUNT, ..Policy::default() };
+        run_intervals(&mut policy, &[0.95]);
+        run_saturation(&mut policy, 40);
+        assert_eq!(run_intervals(&mut policy, &[0.9, 0.9]), [9, 9]);
+    }
+
+    /// Bug 1010.
+    #[test]
+    fn end_of_a_measured_overload_resumes_all_without_a_delay() {
+        let mut policy = Policy::default();
+        for _ in 0..8 {
+            assert_eq!(run_intervals(&mut policy, &[1.4, 1.4, 0.9]), [0, 24, 0]);
+        }
+    }
+
+    /// Bug 1010: one fast interval resumed enough aircraft to saturate the core.
+    #[test]
+    fn partial_resumption_takes_half_of_the_headroom_in_each_interval() {
+        let demands = [1.4, 1.4, 1.1, 1.1, 1.1, 1.1, 1.1];
+        assert_eq!(run_intervals(&mut Policy::default(), &demands), [0, 24, 19, 16, 15, 14, 14]);
     }
 
     #[test]
