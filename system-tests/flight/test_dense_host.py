@@ -6,17 +6,18 @@ import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from launcher import CreateFleet, Fleet, Process, Topology, wait_until
-from launcher.processes import run_program
+from launcher.processes import require_setup, run_program
 
 pytestmark = pytest.mark.saturating
 
 
-def start_on_one_core(create_fleet: CreateFleet, topology: Topology) -> Fleet:
-    fleet, cores = create_fleet(topology), os.sched_getaffinity(0)
+def start_on_one_core(create_fleet: CreateFleet, topology: Topology, binary: Path | None = None) -> Fleet:
+    fleet, cores = create_fleet(topology, binary), os.sched_getaffinity(0)
     os.sched_setaffinity(0, [max(cores)])
     try:
         fleet.start_machines()
@@ -98,3 +99,36 @@ def test_stalls_other_programs_and_stopped_processes_suspend_nothing(create_flee
         time.sleep(2)
     fleet.wait_until_healthy()
     assert "suspended" not in fleet.machines[0].read_log()
+
+
+@pytest.mark.open_bug(1008)
+def test_fuel_cuts_execute_behind_setpoints_that_hang_the_law_on_one_core(
+    create_fleet: CreateFleet, binary: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("GERROW_TEST_LOOPING_LAW", "1")
+    fleet = start_on_one_core(create_fleet, Topology(aircraft_count=12), binary.parent / "examples/probe-aircraft")
+    fleet.wait_until_healthy()
+    for aircraft in range(12):
+        reply = fleet.api.post_command(f"turn-{aircraft}", "set-heading", aircraft=aircraft, wait_ms=0, value=333)
+        require_setup(reply.status in (200, 201, 202), f"the setpoint was not accepted: {reply}")
+    time.sleep(0.5)
+    for aircraft in range(12):
+        fleet.api.post_command(f"cut-{aircraft}", "cut-fuel-valve", aircraft=aircraft, wait_ms=0)
+    wait_until(lambda: "is hung" in fleet.machines[0].read_log(), "a channel is restarted")
+    deadline_s = time.monotonic() + 15
+    cuts = [fleet.api.wait_for_final_state(f"cut-{index}", deadline_s - time.monotonic()) for index in range(12)]
+    assert [cut.get("state") for cut in cuts] == ["executed"] * 12
+
+
+@pytest.mark.open_bug(1010)
+def test_expired_setpoint_of_a_suspended_aircraft_is_refused(create_fleet: CreateFleet) -> None:
+    """The test stops the processes that a suspension stops, since a real one can end at any time."""
+    fleet = start_on_one_core(create_fleet, Topology(lane_count=1))
+    fleet.wait_until_healthy()
+    processes = [fleet.get_process(name) for name in ("sensor:0", "sensor:1", "sensor:2", "actuator:surfaces")]
+    with contextlib.ExitStack() as exit_stack:
+        for process in processes:
+            exit_stack.enter_context(process.pause())
+        reply = fleet.api.post_command("turn", "set-heading", wait_ms=0, value=10, ttl_ms=1000)
+        require_setup(reply.status in (200, 201, 202), f"the setpoint was not accepted: {reply}")
+        assert fleet.api.wait_for_final_state("turn", 5).get("state") == "refused"

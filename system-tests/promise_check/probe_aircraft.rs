@@ -5,6 +5,8 @@ use gerrow::{Actions, Aircraft, Inputs, Settings, Signals, Table};
 /// `routes.py` and `setpoints.py` have the same constants.
 const CHECKSUM_MODULUS: u32 = 9973;
 const AILERON_PER_DEG: f32 = 0.108;
+/// With this heading the law loops, if its environment has `GERROW_TEST_LOOPING_LAW`.
+const LOOPING_HEADING_DEG: f32 = 333.0;
 
 #[derive(Signals)]
 struct Sensors {
@@ -79,6 +81,11 @@ impl Aircraft for Probe {
 
     fn compute_frame(&self, _: &mut (), _: &mut (), inputs: &Inputs<Self>) -> (Output, ()) {
         let Targets { heading_deg, route, .. } = inputs.settings;
+        if *heading_deg == LOOPING_HEADING_DEG && std::env::var_os("GERROW_TEST_LOOPING_LAW").is_some() {
+            loop {
+                std::hint::spin_loop();
+            }
+        }
         let checksum = route.iter_rows().fold(0, |sum, row| (31 * sum + row.altitude as u32) % CHECKSUM_MODULUS);
         let elevator = if route.is_lost() { -1.0 } else { checksum as f32 / CHECKSUM_MODULUS as f32 };
         let aileron = ((heading_deg - 90.0) * AILERON_PER_DEG).clamp(-1.0, 1.0);
