@@ -17,8 +17,9 @@ Letting the fleet file win is wrong if that is the older of the two.
 and drops the tail numbers that the file gives to other aircraft.
 
 **Cost.** After a restore, the operator repeats an unfinished change. With an old fleet file, added hosts are drained until `gerrow drain --undo`.
-A journal that has stored no change looks like a lost one, so a start with an edited fleet file then drains a host before any `gerrow apply` (976). That is the safe side, and was kept.
+A journal that had stored no change looked like a lost one, so a restart with an edited fleet file drained a host before any `gerrow apply` (976).
+The first coordinator now writes that value by itself; the test is `test_restart_with_a_fleet_file_that_lacks_a_host_drains_none`.
 
-**Left.** A second independent test showed that a single gateway on a stale disk, such as a snapshot, had all three effects, since only `gerrow restore` deletes the value ([974](974-stale-disk-returns-tail-number.md)). If the fleet file is as old as the backup, nothing shows the later change. A later drain is always lost.
+**Left.** A second independent test showed that a single gateway on a stale disk, such as a snapshot, had all three effects, since only `gerrow restore` deletes the value ([974](974-stale-disk-returns-tail-number.md)). Its fix also covers a fleet file that is as old as the backup. A later drain is always lost.
 
 **Tests.** `system-tests/operations/test_stale_changes.py`.

@@ -1,6 +1,7 @@
 """A gateway whose journal lacks later changes of the fleet undoes none of them."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -145,6 +146,61 @@ def test_stale_disk_returns_no_tail_number(physics: RecordingPhysics, start_flee
     run_change(fleet, "apply", "fleet.toml")
     assert fleet.run_gerrow(*release).returncode == 0
     assert [physics.list_actions(aircraft) for aircraft in (0, 1)] == [[], ["release-cargo"]]
+
+
+def start_on_snapshot(fleet: Fleet, snapshot: Path, fleet_file_text: str) -> None:
+    [gateway] = fleet.replicas
+    gateway.stop()
+    gateway.restore_snapshot(snapshot)
+    (fleet.root / "fleet.toml").write_text(fleet_file_text)
+    gateway.start()
+
+
+def test_equally_old_fleet_file_returns_no_tail_number(physics: RecordingPhysics, start_fleet: CreateFleet) -> None:
+    """Bug 974. The release is the first request that the gateway answers."""
+    fleet = start_fleet(create_named_topology("N1GF", "N2GF"))
+    run_change(fleet, "rotate-keys")
+    snapshot, text = fleet.replicas[0].take_snapshot(), (fleet.root / "fleet.toml").read_text()
+    apply_topology(fleet, create_named_topology())
+    apply_topology(fleet, create_named_topology("N2GF", "N1GF"))
+    start_on_snapshot(fleet, snapshot, text)
+
+    def is_refused() -> bool:
+        status = fleet.api.send_request("POST", "/v1/aircraft/N1GF/commands", {"id": "drop", "action": "release-cargo"}).status
+        assert status not in range(200, 300)
+        return status == 400
+
+    wait_until(is_refused, "the tail number is refused")
+    fleet.wait_until_healthy()
+    apply_topology(fleet, create_named_topology("N2GF", "N1GF"))
+    assert fleet.run_gerrow("uplink", "N1GF", "release-cargo", "--yes", "--gateway", fleet.api.url).returncode == 0
+    assert [physics.list_actions(aircraft) for aircraft in (0, 1)] == [[], ["release-cargo"]]
+
+
+def test_stale_disk_returns_no_removed_host(start_fleet: CreateFleet) -> None:
+    """Bug 974. The host has run nothing, so its removal moves no process."""
+    fleet = start_fleet(Topology(onboard_count=7, ground_count=1, has_airframe_host=True))
+    run_change(fleet, "rotate-keys")
+    snapshot, text = fleet.replicas[0].take_snapshot(), (fleet.root / "fleet.toml").read_text()
+    removed = fleet.onboard[-1]
+    require_setup(not removed.list_processes(), "expected an unused host")
+    apply_topology(fleet, replace(fleet.topology, onboard_indexes=tuple(range(6))))
+    start_on_snapshot(fleet, snapshot, text)
+    fleet.wait_until_healthy()
+    run_change(fleet, "drain", fleet.get_machine("controller:0").address)
+    assert not removed.list_processes()
+
+
+def test_restart_with_a_fleet_file_that_lacks_a_host_drains_none(start_fleet: CreateFleet) -> None:
+    """Bug 976."""
+    fleet = start_fleet(Topology(onboard_count=7, ground_count=1, has_airframe_host=True))
+    [gateway] = fleet.replicas
+    fleet.api.get_json("/v1/fleet")
+    gateway.stop()
+    (fleet.root / "fleet.toml").write_text(replace(fleet.topology, onboard_indexes=tuple(range(6))).format_fleet_file())
+    gateway.start()
+    fleet.wait_until_healthy()
+    assert {host["state"] for host in fleet.api.get_json("/v1/fleet")["hosts"]} == {"active"}
 
 
 def test_restart_keeps_the_applied_tail_numbers(physics: RecordingPhysics, start_fleet: CreateFleet) -> None:

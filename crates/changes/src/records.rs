@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_api::changes::{HostRole, HostState};
-use gerrow_configuration::{Configuration, GatewayReplicas, HostIdentity, Release};
+use gerrow_configuration::{Configuration, GatewayReplicas, HostIdentity, Release, Revocations};
 use gerrow_record::{ProcessSet, TailNumber, TailNumbers};
 use serde::{Deserialize, Serialize};
 
@@ -53,9 +53,23 @@ pub struct Inventory {
     /// The entries of `tail_numbers` before each change of them.
     #[serde(default)]
     pub former_tail_numbers: BTreeSet<(u32, TailNumber)>,
+    /// See [`Revocations`] for these two.
+    #[serde(default)]
+    pub tail_number_removal_count: u64,
+    #[serde(default)]
+    pub cancellation_count: u64,
 }
 
 impl Inventory {
+    pub(crate) fn collect_revocations(&self) -> Revocations {
+        let removed = self.hosts.iter().filter(|(_, host)| host.state == HostState::Removed);
+        Revocations {
+            removed_host_indexes: removed.map(|(&index, _)| index).collect(),
+            tail_number_removal_count: self.tail_number_removal_count,
+            cancellation_count: self.cancellation_count,
+        }
+    }
+
     /// Returns the entries of a fleet file that no change has replaced. Only those can be newer than the journal.
     pub fn select_unreplaced(&self, file: &TailNumbers) -> TailNumbers {
         let entries = file.iter_entries().map(|(aircraft, tail_number)| (aircraft, tail_number.clone()));
@@ -144,6 +158,8 @@ pub enum Goal {
     },
     /// The configuration has the secret and the number of lanes of the key files. No host runs the aircraft until then.
     FollowKeyFiles,
+    /// The configuration has the inventory's [`Revocations`]. Every other step stores them too.
+    FollowRevocations,
     /// Each lane has a replica of the devices.
     SpreadReplicas,
     Add,
@@ -152,6 +168,13 @@ pub enum Goal {
     Park {
         is_parked: bool,
     },
+}
+
+impl Goal {
+    /// Returns whether its step needs only most of the aircraft's hosts, and no healthy process.
+    pub fn needs_only_majority(self) -> bool {
+        matches!(self, Self::FollowKeyFiles | Self::FollowRevocations)
+    }
 }
 
 /// The goal that every onboard process runs `release`. See [`gerrow_api::changes::Deployment`].

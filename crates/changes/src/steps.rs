@@ -37,7 +37,7 @@ impl Placement<'_> {
             let changed = configuration.topology.iter_onboard().collect();
             return Ok(Some(Step::new(configuration, changed)));
         };
-        let mut next = Configuration { version, ..current.clone() };
+        let mut next = Configuration { version, revocations: self.inventory.collect_revocations(), ..current.clone() };
         match goal {
             _ if !is_running(current) => return Ok(None),
             Goal::FollowKeyFiles if self.is_outdated(current) => next = self.convert_configuration(next)?,
@@ -55,6 +55,10 @@ impl Placement<'_> {
                 // A machine that has missed this version no longer reaches the aircraft.
                 next.slots[Process::GATEWAY.get_index()].slot_version = version;
             }
+            Goal::FollowRevocations if next.revocations == current.revocations => return Ok(None),
+            // Only the step that names this gateway may follow another's version.
+            Goal::FollowRevocations if next.gateway_index != self.settings.gateway_index => return Ok(None),
+            Goal::FollowRevocations => {}
             Goal::Retire => next.state = AircraftState::Retired,
             Goal::Deploy(goal) => return self.plan_deployment(next, goal),
             Goal::Park { is_parked } if is_parked == (next.state == AircraftState::Parked) => return Ok(None),
@@ -128,6 +132,7 @@ impl Placement<'_> {
             state: AircraftState::Active,
             phase_ns: i64::from(aircraft) * PHASE_STEP_NS % FRAME_NS,
             hosts: Default::default(),
+            revocations: self.inventory.collect_revocations(),
             key_epoch: 0,
             key_rotation: KeyRotation::Idle,
             authority_generations: [(0, self.settings.authority_generation)].into(),

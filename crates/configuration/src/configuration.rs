@@ -69,6 +69,33 @@ pub struct GatewayReplicas {
     pub former_host_indexes: Vec<usize>,
 }
 
+/// What a gateway has taken back, and no slot shows. The hosts only keep it, so that a stale journal can learn of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    pub removed_host_indexes: BTreeSet<usize>,
+    /// Of the changes that have taken a tail number from an aircraft.
+    pub tail_number_removal_count: u64,
+    pub cancellation_count: u64,
+}
+
+/// Omits a field from postcard, whose layout earlier builds fix. A signed body has it as a suffix, which those ignore.
+mod json_only {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Revocations;
+
+    pub fn serialize<S: Serializer>(value: &Revocations, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { value.serialize(serializer) } else { serializer.serialize_unit() }
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Revocations, D::Error> {
+        match deserializer.is_human_readable() {
+            true => Revocations::deserialize(deserializer),
+            false => <()>::deserialize(deserializer).map(|()| Revocations::default()),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration {
     pub aircraft: u32,
@@ -100,6 +127,9 @@ pub struct Configuration {
     pub rollout: Rollout,
     /// Those of the key files. `None` for an aircraft that was added in flight.
     pub base_verifying_keys: Option<Box<VerifyingKeys>>,
+    /// Those of the gateway with `gateway_index`.
+    #[serde(default, with = "json_only")]
+    pub revocations: Revocations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -14,7 +14,8 @@ mod signed;
 mod tests;
 
 pub use configuration::{
-    AircraftState, Configuration, GatewayReplicas, InvalidMove, KeyRotation, ReplicaHosts, SLOT_COUNT, Slot,
+    AircraftState, Configuration, GatewayReplicas, InvalidMove, KeyRotation, ReplicaHosts, Revocations, SLOT_COUNT,
+    Slot,
 };
 pub use download::{MAX_RELEASE_BYTES, download_release, serve_release};
 pub use exchange::{

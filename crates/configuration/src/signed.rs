@@ -12,7 +12,7 @@ use gerrow_record::Process;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{CertifiedSigner, Statement, derive_subkey, encode_value};
-use crate::{Authority, AuthorityKey, Configuration, PublicKey, SecretKey};
+use crate::{Authority, AuthorityKey, Configuration, PublicKey, Revocations, SecretKey};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -44,7 +44,10 @@ impl SignedConfiguration {
         let CertifiedSigner { key, certificate } = self.signer;
         let is_valid = self.body.first() == Some(&FORMAT_VERSION)
             && key.verify_statement(Statement::Configuration(&self.body), &self.signature);
-        let body: Body = is_valid.then(|| postcard::from_bytes(&self.body))?.ok()?;
+        let (mut body, suffix) = is_valid.then(|| postcard::take_from_bytes::<Body>(&self.body))?.ok()?;
+        if !suffix.is_empty() {
+            body.configuration.revocations = postcard::from_bytes(suffix).ok()?;
+        }
         let is_certified = self.generation >= body.configuration.get_signing_generation()
             && root_key.verify_statement(Statement::Signer { generation: self.generation, key }, &certificate);
         is_certified.then(|| VerifiedConfiguration { body, signed: self.clone() })
@@ -116,7 +119,7 @@ impl Authority {
         initial_verifying_keys[Process::GATEWAY.get_index()] = (configuration.base_verifying_keys.is_none())
             .then(|| compute_verifying_key(&self.derive_own_key(configuration, "commands")));
         let last_epoch = key_epoch.max(alternate_epoch.unwrap_or(0));
-        let body = encode_value(&Body {
+        let mut body = encode_value(&Body {
             format_version: FORMAT_VERSION,
             configuration: configuration.clone(),
             gateway_keys: [key_epoch, alternate_epoch.unwrap_or(key_epoch)]
@@ -129,6 +132,9 @@ impl Authority {
                 .collect(),
             encrypted_signing_keys: configuration.topology.iter_onboard().filter_map(encrypt_key).collect(),
         });
+        if configuration.revocations != Revocations::default() {
+            body.extend(encode_value(&configuration.revocations));
+        }
         let keys = self.select_keys(self.get_generation());
         SignedConfiguration {
             generation: self.get_generation(),

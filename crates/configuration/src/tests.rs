@@ -34,6 +34,7 @@ fn create_configuration() -> Configuration {
         key_rotation: KeyRotation::Idle,
         authority_generations: Default::default(),
         rollout: Rollout::default(),
+        revocations: Default::default(),
         base_verifying_keys: Some(derive_key_rings(SECRET, 0, TOPOLOGY)[0].get_verifying_keys().into()),
     }
 }
@@ -214,4 +215,15 @@ fn moved_process_has_one_own_key_that_no_other_host_derives() {
         derive_ring(&configuration, process)
     });
     assert!(have_shared_key(&first, &second) && !have_shared_key(&first, &other));
+}
+
+#[test]
+fn signature_covers_the_revocations_and_the_earlier_layout_stays() {
+    let (plain, mut revoking) = (create_configuration(), create_configuration());
+    revoking.revocations.removed_host_indexes.insert(20);
+    assert_eq!(postcard::to_stdvec(&revoking).unwrap(), postcard::to_stdvec(&plain).unwrap());
+    let authority = Authority::derive_from(SECRET, 1);
+    for expected in [plain, revoking] {
+        assert_eq!(*authority.sign_configuration(&expected).verify_signature(&authority.get_key()).unwrap(), expected);
+    }
 }

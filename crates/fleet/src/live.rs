@@ -188,6 +188,7 @@ impl Fleet {
             key_rotation: Default::default(),
             authority_generations: BTreeMap::new(),
             rollout: Default::default(),
+            revocations: Default::default(),
             base_verifying_keys: Some(ring.get_verifying_keys().into()),
         };
         configuration.hosts =

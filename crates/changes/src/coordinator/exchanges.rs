@@ -25,6 +25,7 @@ struct HostLink {
     is_probe_due: bool,
     /// It may have an aircraft that the journal lacks.
     is_survey_due: bool,
+    has_reported: bool,
     /// `i64::MAX` during an exchange.
     next_exchange_ns: i64,
     /// When the last exchange began.
@@ -67,6 +68,23 @@ impl Coordinator {
         for current in self.configurations.values().filter(|current| is_running(current)) {
             current.hosts.keys().for_each(|&host_index| self.exchanges.request_report(host_index, current.aircraft));
         }
+    }
+
+    /// Returns whether [`Self::survey_hosts`] has found the revocations that a stale journal lacks, as far as it can: most
+    /// hosts of one aircraft have reported, or every host has reported or failed.
+    pub fn has_surveyed_revocations(&self) -> bool {
+        let has_reported = |index: &usize| self.exchanges.0.get(index).is_some_and(|link| link.has_reported);
+        let has_majority = |current: &Configuration| {
+            2 * current.hosts.keys().filter(|index| has_reported(index)).count() > current.hosts.len()
+        };
+        let has_ended = |current: &Configuration| {
+            current.hosts.keys().all(|index| has_reported(index) || !self.is_reachable(*index))
+        };
+        let mut own = self
+            .configurations
+            .values()
+            .filter(|current| is_running(current) && self.is_own_aircraft(current.aircraft));
+        own.clone().any(has_majority) || own.all(has_ended)
     }
 
     /// Asks each host for the first aircraft number that the inventory lacks.
@@ -176,7 +194,7 @@ impl Coordinator {
     ) {
         let is_gateway_host = self.list_own_hosts().contains(&host_index);
         let link = self.exchanges.0.entry(host_index).or_default();
-        (link.next_exchange_ns, link.failure) = (now_ns + POLL_INTERVAL_NS, None);
+        (link.next_exchange_ns, link.failure, link.has_reported) = (now_ns + POLL_INTERVAL_NS, None, true);
         link.is_survey_due &= reports.iter().all(|report| report.aircraft != self.inventory.aircraft_count);
         link.duration_ns = now_ns - link.start_ns;
         newer.into_iter().for_each(|configuration| self.adopt_configuration(configuration));
@@ -253,6 +271,9 @@ impl Coordinator {
             return;
         }
         self.add_unknown_hosts(&newer);
+        if newer.gateway_index == self.settings.gateway_index {
+            self.adopt_revocations(&newer.revocations);
+        }
         for host_index in newer.hosts.keys().copied().chain(self.list_own_hosts()) {
             self.exchanges.request_report(host_index, newer.aircraft);
         }

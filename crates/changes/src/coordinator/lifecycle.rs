@@ -229,6 +229,10 @@ impl Coordinator {
             {
                 work.queue.tasks.retain(|other| *other != task);
             }
+            // The change has had its effect, so it doesn't wait for an aircraft that is unreachable.
+            if wait.is_some() && task.goal == Goal::FollowRevocations {
+                work.queue.tasks.iter_mut().filter(|other| **other == task).for_each(|other| other.revision = None);
+            }
             work.wait_cause = work.wait_cause.take().or(wait);
         }
     }
@@ -237,7 +241,7 @@ impl Coordinator {
     fn is_host_required(&self, task: Task, host_index: usize) -> bool {
         let is_dispensable = !self.inventory.is_active(host_index) || task.goal == Goal::FollowKeyFiles;
         let is_abandoned = is_dispensable && self.exchanges.get_failure(host_index).is_some();
-        task.get_source() != Some(host_index) && !is_abandoned
+        task.get_source() != Some(host_index) && !is_abandoned && task.goal != Goal::FollowRevocations
     }
 
     pub(super) fn describe_host_failure(&self, work: &AircraftWork, host_index: usize) -> Wait {
@@ -280,7 +284,7 @@ impl Coordinator {
         let airframe_host = step.configuration.get_slot(Process::AIRFRAME).host_index;
         let needs_replicas = |index| {
             index == airframe_host
-                && task.goal != Goal::FollowKeyFiles
+                && !task.goal.needs_only_majority()
                 && current.is_some_and(|current| current.leaving_replicas.is_some())
         };
         let is_prepared = |host_index: usize| {
@@ -296,7 +300,7 @@ impl Coordinator {
         let mut hosts = step.configuration.list_hosts();
         // The hosts may have a version that a lost journal lacks, so most of them must have answered.
         let is_minority = 2 * hosts.iter().filter(|&&index| is_prepared(index)).count() <= hosts.len();
-        let needs_every_host = task.goal == Goal::FollowKeyFiles && is_minority;
+        let needs_every_host = task.goal.needs_only_majority() && is_minority;
         // No replica is given up while its replacement is down.
         hosts.extend(self.list_own_hosts().into_iter().filter(|_| task.goal == Goal::FollowGateway));
         hosts.retain(|&index| {
@@ -308,7 +312,7 @@ impl Coordinator {
         let is_unasked = |&index: &usize| !work.reports.contains_key(&index) && self.is_reachable(index);
         hosts.extend(others.map(|(&index, _)| index).filter(is_unasked));
         let health = current
-            .filter(|_| !matches!(task.goal, Goal::FollowGateway | Goal::FollowKeyFiles))
+            .filter(|_| task.goal != Goal::FollowGateway && !task.goal.needs_only_majority())
             .map_or(Ok(()), |current| self.check_health(check, current, task, step.changed));
         let (is_first, generation) = (current.is_none(), current.map_or(0, Configuration::get_signing_generation));
         self.await_hosts(check, work, hosts).and(health.map_err(Some))?;

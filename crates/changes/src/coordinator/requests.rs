@@ -173,7 +173,12 @@ impl Coordinator {
                 "{MAX_RUNNING_CHANGES} changes are running; wait for one, or cancel it"
             )));
         }
-        let Planner { mut inventory, goals, .. } = self.run_planner(change)?;
+        let Planner { mut inventory, mut goals, .. } = self.run_planner(change)?;
+        if inventory.collect_revocations() != self.inventory.collect_revocations() {
+            let planned = BTreeSet::from_iter(goals.iter().map(|goal| goal.0));
+            let idle = self.list_idle_aircraft().filter(|aircraft| !planned.contains(aircraft));
+            goals.extend(idle.map(|aircraft| (aircraft, Goal::FollowRevocations)));
+        }
         inventory.revision += 1;
         let get_version = |index| self.inventory.gateway_replicas.get(index).map_or(0, |replicas| replicas.version);
         let replaced = inventory.gateway_replicas.iter_mut();
@@ -222,7 +227,15 @@ impl Coordinator {
         }
     }
 
-    /// Adds the tasks that follow from the key files, and not from a change.
+    /// Yields the running aircraft of this gateway that have no task.
+    fn list_idle_aircraft(&self) -> impl Iterator<Item = u32> {
+        let running = self.configurations.values().filter(|current| is_running(current));
+        running
+            .map(|current| current.aircraft)
+            .filter(|&number| self.is_own_aircraft(number) && !self.is_changing(number))
+    }
+
+    /// Adds the tasks that follow from the key files and the inventory, and not from a change.
     pub(super) fn add_implied_tasks(&mut self) {
         let own = self.configurations.values().filter(|current| self.is_own_aircraft(current.aircraft));
         let find_goal =
@@ -237,6 +250,11 @@ impl Coordinator {
             }
             self.add_task(aircraft, Task { revision: None, goal });
         }
+        let revocations = self.inventory.collect_revocations();
+        let is_behind = |aircraft: &u32| self.configurations[aircraft].revocations != revocations;
+        for aircraft in Vec::from_iter(self.list_idle_aircraft().filter(is_behind)) {
+            self.add_task(aircraft, Task { revision: None, goal: Goal::FollowRevocations });
+        }
     }
 
     pub(super) fn add_task(&mut self, aircraft: u32, task: Task) {
@@ -249,6 +267,7 @@ impl Coordinator {
     pub fn cancel_change(&mut self, id: &str) -> Result<ChangeProgress, ApiError> {
         let index = self.find_change(id)?;
         let change = &mut self.history.changes[index];
+        let was_cancelled = change.is_cancelled;
         for (&aircraft, AircraftWork { queue, .. }) in &mut self.work {
             let is_moving_replicas =
                 self.configurations.get(&aircraft).is_some_and(|current| current.leaving_replicas.is_some());
@@ -261,6 +280,7 @@ impl Coordinator {
                 let is_needed = matches!(
                     task.goal,
                     Goal::FollowGateway
+                        | Goal::FollowRevocations
                         | Goal::Add
                         | Goal::Retire
                         | Goal::Deploy(DeploymentGoal { is_reversal: true, .. })
@@ -272,6 +292,10 @@ impl Coordinator {
                 change.is_cancelled = true;
                 self.unwritten.queues.insert(aircraft, queue.clone());
             }
+        }
+        if change.is_cancelled && !was_cancelled {
+            self.inventory.cancellation_count += 1;
+            self.unwritten.inventory = Some(self.inventory.clone());
         }
         self.unwritten.history = Some(self.history.clone());
         self.get_progress(id)

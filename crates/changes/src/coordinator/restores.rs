@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use gerrow_api::changes::{ChangeState, HostRole, HostState};
+use gerrow_configuration::Revocations;
 use gerrow_record::TailNumbers;
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +21,7 @@ impl Coordinator {
     /// Cancels the running changes, drains the onboard hosts that `file` lacks, and drops the tail numbers that it gives to
     /// other aircraft. Each of these is safe whichever of the two is the newer.
     pub fn discard_unconfirmed_records(&mut self, file: Option<&FleetFile>) {
-        for change in self.describe_fleet().changes.iter().filter(|change| change.state == ChangeState::Running) {
-            self.cancel_change(&change.id).expect("the history has the change");
-        }
+        self.cancel_running_changes();
         let (Some(file), mut inventory) = (file, self.inventory.clone()) else { return };
         for host in inventory.hosts.values_mut() {
             let is_listed = file.host_names.contains(&host.identity.name.to_ascii_lowercase());
@@ -34,6 +33,28 @@ impl Coordinator {
         if inventory != self.inventory {
             self.unwritten.inventory = Some(inventory.clone());
             self.inventory = inventory;
+        }
+    }
+
+    fn cancel_running_changes(&mut self) {
+        for change in self.describe_fleet().changes.iter().filter(|change| change.state == ChangeState::Running) {
+            self.cancel_change(&change.id).expect("the history has the change");
+        }
+    }
+
+    /// Takes those of this gateway from a configuration that the journal has lost. The counts don't tell which tail number
+    /// or change they concern, so all are dropped.
+    pub(super) fn adopt_revocations(&mut self, revocations: &Revocations) {
+        let hosts = self.inventory.hosts.iter_mut();
+        let removed = hosts.filter(|(index, _)| revocations.removed_host_indexes.contains(index));
+        removed.for_each(|(_, host)| host.state = HostState::Removed);
+        if revocations.tail_number_removal_count > self.inventory.tail_number_removal_count {
+            self.inventory.tail_number_removal_count = revocations.tail_number_removal_count;
+            self.inventory.tail_numbers = Some(TailNumbers::default());
+        }
+        if revocations.cancellation_count > self.inventory.cancellation_count {
+            self.cancel_running_changes();
+            self.inventory.cancellation_count = revocations.cancellation_count;
         }
     }
 

@@ -404,6 +404,8 @@ impl<'a> Planner<'a> {
         if current != desired {
             let entries = current.iter_entries().map(|(aircraft, tail_number)| (aircraft, tail_number.clone()));
             self.inventory.former_tail_numbers.extend(entries);
+            let is_removed = |(aircraft, tail_number)| desired.get_tail_number(aircraft) != Some(tail_number);
+            self.inventory.tail_number_removal_count += u64::from(current.iter_entries().any(is_removed));
             self.inventory.tail_numbers = Some(desired.clone());
         }
         Ok(())

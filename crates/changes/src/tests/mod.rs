@@ -180,13 +180,16 @@ fn removed_host_cannot_return_with_its_old_keys() {
 #[test]
 fn cancelled_change_takes_no_further_step() {
     let mut world = World::new(1, 8);
+    let base = world.coordinator.get_configurations()[&0].clone();
     world.hosts.down.insert(1);
     world.submit_change("keys", Change::RotateKeys).unwrap();
     world.coordinator.cancel_change("keys").unwrap();
     world.hosts.down.clear();
     world.finish_changes();
     assert_eq!(world.coordinator.get_progress("keys").unwrap().state, ChangeState::Cancelled);
-    assert!(world.journal.configurations.is_empty());
+    let stored = world.journal.configurations[&0].clone();
+    assert_eq!((stored.version, stored.revocations.cancellation_count), (1, 1));
+    assert_eq!(Configuration { version: 0, revocations: Default::default(), ..stored }, base);
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! A journal that lacks later changes.
 
+use std::collections::BTreeMap;
+
 use gerrow_api::changes::{ChangeState, HostState};
 use gerrow_configuration::Configuration;
-use gerrow_record::Process;
+use gerrow_record::{Process, TailNumbers};
 
 use super::world::{GATEWAY_HOST, World, create_apply};
 use crate::{Change, Coordinator, Records, Settings, Submission};
@@ -102,4 +104,57 @@ fn unused_host_that_answers_with_a_renewed_key_file_is_removed() {
     world.run_for(1);
     let inventory = world.journal.inventory.unwrap();
     assert_eq!(["fc0", "fc6"].map(|name| inventory.find_host(name).is_some()), [true, false]);
+}
+
+/// Restarts the coordinator on `snapshot`, as a single gateway does on a stale disk.
+fn start_on_snapshot(world: &mut World, snapshot: Records) {
+    world.journal = snapshot;
+    world.restart_coordinator(1000);
+}
+
+#[test]
+fn stale_journal_resumes_no_cancelled_change() {
+    let mut world = World::new(1, 6);
+    world.hosts.down.insert(1);
+    world.submit_change("keys", Change::RotateKeys).unwrap();
+    let snapshot = world.journal.clone();
+    world.coordinator.cancel_change("keys").unwrap();
+    world.run_for(3);
+    world.hosts.down.clear();
+    start_on_snapshot(&mut world, snapshot);
+    world.finish_changes();
+    assert_eq!(world.coordinator.get_progress("keys").unwrap().state, ChangeState::Cancelled);
+    assert_eq!(world.coordinator.get_configurations()[&0].get_key_epochs(), (0, None));
+}
+
+#[test]
+fn removal_of_a_host_waits_for_no_unreachable_aircraft_and_reaches_it_later() {
+    let mut world = World::new(1, 7);
+    world.hosts.down.extend(0..6);
+    world.submit_change("remove", create_apply(1, 0..6)).unwrap();
+    world.run_for(3);
+    assert_eq!(world.coordinator.get_progress("remove").unwrap().state, ChangeState::Completed);
+    world.hosts.down.clear();
+    world.finish_changes();
+    start_on_snapshot(&mut world, Records::default());
+    assert!(!world.coordinator.has_surveyed_revocations());
+    world.run_for(1);
+    assert!(world.coordinator.has_surveyed_revocations());
+    assert_eq!(world.coordinator.get_inventory().hosts[&6].state, HostState::Removed);
+}
+
+#[test]
+#[should_panic(expected = "bug 974: the removed tail number resolves")]
+fn stale_journal_that_reaches_no_host_resolves_no_removed_tail_number() {
+    let mut world = World::new(1, 6);
+    let tail_numbers = TailNumbers::try_from(BTreeMap::from([(0, "N2A".parse().unwrap())])).unwrap();
+    world.coordinator.set_tail_numbers(&tail_numbers);
+    world.run_for(1);
+    let snapshot = world.journal.clone();
+    complete_change(&mut world, "remove", create_apply(1, 0..6));
+    world.hosts.down.extend((0..6).chain([GATEWAY_HOST, GATEWAY_HOST + 1]));
+    start_on_snapshot(&mut world, snapshot);
+    world.run_for(5);
+    let is_stale = world.coordinator.get_inventory().tail_numbers == Some(tail_numbers);
+    assert!(!(is_stale && world.coordinator.has_surveyed_revocations()), "bug 974: the removed tail number resolves");
 }

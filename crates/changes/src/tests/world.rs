@@ -56,6 +56,7 @@ fn create_configuration(aircraft: u32, host_count: usize) -> Configuration {
         key_rotation: Default::default(),
         authority_generations: BTreeMap::new(),
         rollout: Default::default(),
+        revocations: Default::default(),
         base_verifying_keys: None,
     }
 }

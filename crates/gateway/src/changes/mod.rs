@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use gerrow_api::changes::{HostCondition, HostOverview};
 use gerrow_api::{ApiError, ReplicaHealth};
-use gerrow_changes::{Action, Balancer, Coordinator, FleetView, HistoryState};
+use gerrow_changes::{Action, Balancer, Coordinator, FleetView, HistoryState, Records};
 use gerrow_configuration::HostIdentity;
 use gerrow_gateway_core::status_table::TimedStatus;
 use gerrow_journal::JournalReader;
@@ -25,6 +25,7 @@ use gerrow_record::{Process, TailNumbers};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::{prefetch_value, print_warning};
 use gerrow_uplink::Health;
+use tokio::sync::watch;
 
 use self::hosts::{ExchangeFailure, HostClient, VerifiedReport};
 pub use self::requests::ChangeCall;
@@ -55,6 +56,8 @@ pub struct ServiceHandle {
     pub inventory_key: String,
     /// Those of this machine's fleet file, the added aircraft's included.
     pub file_tail_numbers: TailNumbers,
+    /// Becomes true once the first coordinator has compared the journal's tail numbers with the hosts, or has failed.
+    pub has_surveyed: watch::Receiver<bool>,
 }
 
 struct Service {
@@ -64,6 +67,7 @@ struct Service {
     hosts: HostClient,
     runtime: tokio::runtime::Handle,
     inputs: Sender<Input>,
+    has_surveyed: watch::Sender<bool>,
 }
 
 /// Call it inside the Tokio runtime, before the API serves requests.
@@ -71,13 +75,22 @@ pub fn start_service(gateway: &Gateway, config: ChangeAuthority, reader: Journal
     let ((inputs, queue), config) = (mpsc::channel(), Arc::new(config));
     let (store, hosts) = (Store::new(gateway.clone(), reader, &config.layout_id), HostClient::new(config.clone()));
     let file_tail_numbers = config.fleet_file.clone().unwrap_or_default().tail_numbers;
+    let has_surveyed = watch::Sender::new(false);
     gateway.set_change_service(ServiceHandle {
         inputs: inputs.clone(),
         inventory_key: store.get_inventory_key(),
         file_tail_numbers,
+        has_surveyed: has_surveyed.subscribe(),
     });
-    let mut service =
-        Service { gateway: gateway.clone(), config, store, hosts, runtime: tokio::runtime::Handle::current(), inputs };
+    let mut service = Service {
+        gateway: gateway.clone(),
+        config,
+        store,
+        hosts,
+        runtime: tokio::runtime::Handle::current(),
+        inputs,
+        has_surveyed,
+    };
     tokio::spawn(serve_transfers(gateway.clone()));
     service.store.refresh_roster();
     std::thread::Builder::new().name("changes".into()).spawn(move || service.run_terms(&queue))?;
@@ -109,6 +122,7 @@ impl Service {
                     print_warning!("gateway: changes of the fleet are suspended: {failure}");
                 }
                 last_failure = failure;
+                self.has_surveyed.send_replace(true);
                 self.publish_hosts(Vec::new());
             }
             let _ = queue.recv_timeout(IDLE_INTERVAL);
@@ -128,7 +142,7 @@ impl Service {
 
     fn coordinate_changes(&mut self, term: u64, queue: &Receiver<Input>) -> Result<()> {
         let ChangeAuthority { settings, inventory, base_configurations, .. } = ChangeAuthority::clone(&self.config);
-        let (mut stored, is_confirmed) = (self.store.read_records()?, self.store.are_records_confirmed()?);
+        let (mut stored, mut is_confirmed) = (self.store.read_records()?, self.store.are_records_confirmed()?);
         if stored.inventory.is_none() && settings.is_added_gateway(settings.gateway_index) {
             let fetched = self.runtime.block_on(fetch_inventory(&self.gateway));
             stored.inventory = Some(fetched.context("cannot copy the list of hosts and aircraft from gateway 0")?);
@@ -195,6 +209,13 @@ impl Service {
                         self.hosts.start_exchange(host, &configurations, known_versions, send_report)?;
                     }
                 }
+            }
+            if !*self.has_surveyed.borrow() && coordinator.has_surveyed_revocations() {
+                self.has_surveyed.send_replace(true);
+            }
+            // A journal without any record would look like a lost one at the next start. After a failure it still does.
+            if !std::mem::replace(&mut is_confirmed, true) {
+                let _ = self.store.write_records(term, &Records::default());
             }
             transfers.follow_coordinator(&coordinator);
             // No client sees a state before it is durable.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use gerrow_api::{ApiError, Command, GatewayRoster, Update};
 use gerrow_changes::Inventory;
@@ -13,9 +14,13 @@ use gerrow_record::{AircraftName, TailNumbers};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_uplink::AircraftStatus;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::{AircraftSlot, Gateway, Slots, acquire_lock};
 use crate::changes::{ChangeCall, Input, ServiceHandle};
+
+/// How long a request with a tail number waits for [`ServiceHandle::has_surveyed`] before it gets an error.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The names and states of the fleet's aircraft.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -132,6 +137,17 @@ impl Gateway {
     ) -> Result<Arc<Roster>, ApiError> {
         if names.all(|name| matches!(name, AircraftName::Number(_))) {
             return Ok(self.get_roster());
+        }
+        // A single gateway's disk may be stale.
+        if let Some(service) = self.0.change_service.get().filter(|_| !self.0.group.is_replicated()) {
+            let mut has_surveyed = service.has_surveyed.clone();
+            if !timeout(SURVEY_TIMEOUT, has_surveyed.wait_for(|&has_surveyed| has_surveyed))
+                .await
+                .is_ok_and(|result| result.is_ok())
+            {
+                let message = "nothing was stored: the gateway is checking its tail numbers; retry, or use the number";
+                return Err(ApiError::Unavailable(message.into()));
+            }
         }
         let roster = self.fetch_current_roster().await?;
         let may_differ = self.0.group.is_replicated() && self.0.change_service.get().is_some();
