@@ -1,9 +1,11 @@
-# A release that crashed again and again passed its canary
+# Bug 1541: a release whose processes crashed every second passed its canary
 
-A tester found it on real processes. The new build's channels were killed every 2 s. `gerrow deploy --canary` exited with 0 after more than 30 crashes, and both aircraft entered the safe state repeatedly.
+**Found by** a tester, who killed only the processes that ran the new executable. `gerrow deploy` exited with 0 after 36 crashes, and both aircraft cycled through the safe state.
 
-**Cause.** `observe_restart` looks only at heartbeats, and a restart within 0.7 s leaves a process healthy.
+**Cause.** The observation read only the heartbeats' health. A supervisor restarts a process before the gateway calls it silent.
 
-**Fix.** None yet.
+**Fix.** Another process ID counts as an unhealthy moment: the observation starts again, and after the first 10 s the deployment fails.
 
-**Test.** `test_release_whose_channel_crashes_every_second_fails_on_its_canary` is an expected failure.
+**Cost.** An unrelated kill of an observed process has the same effects. A crash that is rarer than the observation's length still passes.
+
+**Test.** `system-tests/operations/test_canary_crashes.py`.

@@ -1,9 +1,11 @@
-# An unknown command blocked a retirement for good
+# Bug 1543: an `unknown` command blocked a retirement for good
 
-A tester found it on real processes. After a power cut had left a release `unknown`, the retirement waited without end, and could not be cancelled. The aircraft flew on, and a fuel cut got 400.
+**Found by** a tester. After a power cut with an open command, the retirement waited for it. The aircraft flew on, and refused every command, also a fuel cut.
 
-**Cause.** `list_busy_aircraft` counts each `unknown` command of a reachable aircraft as open, also one that nothing can settle.
+**Cause.** Every `unknown` command of a reachable aircraft counted as open. One whose device has lost its memory, or is dead, is never settled.
 
-**Fix.** None yet.
+**Fix.** The retirement still waits for every command that may execute, and at most 5 s for `unknown` ones. The timeout decides no outcome: such a command stays `unknown`, as it did for an unreachable aircraft.
 
-**Test.** `test_retirement_completes_after_a_power_cut` is an expected failure.
+**Cost.** A command that would have been settled later stays `unknown`.
+
+**Test.** `test_retirement_completes_after_a_power_cut`.

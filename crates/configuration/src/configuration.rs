@@ -207,6 +207,11 @@ impl Configuration {
         (self.key_epoch, alternate_epoch)
     }
 
+    /// Returns the first key epoch whose keys no process has got, or `None` if that exceeds 255.
+    pub fn find_unused_key_epoch(&self) -> Option<u8> {
+        self.key_epoch.checked_add(if self.key_rotation == KeyRotation::Announced { 2 } else { 1 })
+    }
+
     /// Returns the generation of the authority from which the gateway's keys and the receipt keys of `key_epoch` derive.
     pub fn get_authority_generation(&self, key_epoch: u8) -> u8 {
         self.authority_generations.range(..=key_epoch).next_back().map_or(0, |(_, &generation)| generation)

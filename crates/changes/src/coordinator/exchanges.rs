@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_api::changes::{HostRole, HostState};
-use gerrow_configuration::{AircraftReport, Configuration, HostIdentity};
+use gerrow_configuration::{AircraftReport, AircraftState, Configuration, HostIdentity};
 use gerrow_record::Process;
 
 use super::lifecycle::MILLISECOND_NS;
 use super::{Action, Coordinator, FleetView};
 use crate::Host;
 use crate::placement::{is_running, select_processes};
+use crate::records::Goal;
 
 const POLL_INTERVAL_NS: i64 = 20 * MILLISECOND_NS;
 const RETRY_INTERVAL_NS: i64 = 250 * MILLISECOND_NS;
@@ -26,6 +27,8 @@ struct HostLink {
     /// It may have an aircraft that the journal lacks.
     is_survey_due: bool,
     has_reported: bool,
+    /// The aircraft on which it has reported to this coordinator.
+    reported: BTreeSet<u32>,
     /// `i64::MAX` during an exchange.
     next_exchange_ns: i64,
     /// When the last exchange began.
@@ -87,6 +90,18 @@ impl Coordinator {
         own.clone().any(has_majority) || own.all(has_ended)
     }
 
+    /// Returns whether the aircraft has no later configuration than the stored one: that was signed since the journal could
+    /// last lose a write, or most of its hosts have reported.
+    pub(super) fn is_configuration_confirmed(&self, aircraft: u32) -> bool {
+        let has_reported =
+            |index: &&usize| self.exchanges.0.get(*index).is_some_and(|link| link.reported.contains(&aircraft));
+        self.configurations.get(&aircraft).is_none_or(|current| {
+            current.version >= self.min_version
+                || !is_running(current)
+                || 2 * current.hosts.keys().filter(has_reported).count() > current.hosts.len()
+        })
+    }
+
     /// Asks each host for the first aircraft number that the inventory lacks.
     fn survey_next_aircraft(&mut self) {
         for host in self.inventory.hosts.values().filter(|host| host.state != HostState::Removed) {
@@ -115,6 +130,13 @@ impl Coordinator {
             self.exchanges.0.iter_mut().filter(|(index, link)| link.is_survey_due && self.inventory.is_active(**index))
         {
             link.requested.insert(self.inventory.aircraft_count);
+        }
+        // A failed exchange has dropped the survey's request.
+        for (&aircraft, current) in &self.configurations {
+            let needs_confirmation = current.state == AircraftState::Parked || self.is_changing(aircraft);
+            if needs_confirmation && self.is_own_aircraft(aircraft) && !self.is_configuration_confirmed(aircraft) {
+                current.hosts.keys().for_each(|&host_index| self.exchanges.request_report(host_index, aircraft));
+            }
         }
         let gateway_hosts = self.list_own_hosts();
         // A gateway's host that has missed the addition of an aircraft asks no peer for it.
@@ -197,6 +219,7 @@ impl Coordinator {
         (link.next_exchange_ns, link.failure, link.has_reported) = (now_ns + POLL_INTERVAL_NS, None, true);
         link.is_survey_due &= reports.iter().all(|report| report.aircraft != self.inventory.aircraft_count);
         link.duration_ns = now_ns - link.start_ns;
+        link.reported.extend(reports.iter().map(|report| report.aircraft));
         newer.into_iter().for_each(|configuration| self.adopt_configuration(configuration));
         for report in reports {
             let is_outdated = |current: &Configuration| {
@@ -300,6 +323,15 @@ impl Coordinator {
         }
         if has_moved {
             self.inventory.gateway_indexes.insert(newer.aircraft, newer.gateway_index);
+        }
+        // A rotation that was planned for the earlier configuration could count as done.
+        if let Some(work) = self.work.get_mut(&newer.aircraft) {
+            for task in &mut work.queue.tasks {
+                if let Goal::RotateKeys { key_epoch } = &mut task.goal {
+                    *key_epoch = newer.find_unused_key_epoch().map_or(*key_epoch, |unused| unused.max(*key_epoch));
+                }
+            }
+            self.unwritten.queues.insert(newer.aircraft, work.queue.clone());
         }
         self.unwritten.inventory = Some(self.inventory.clone());
         self.store_configuration(newer);

@@ -35,6 +35,8 @@ const FAILED_START_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
 const START_TIMEOUT_NS: i64 = 60_000 * MILLISECOND_NS;
 /// For a controller that is heard, and checks or copies its log. That grows with the aircraft's history.
 const CATCH_UP_TIMEOUT_NS: i64 = 3_600_000 * MILLISECOND_NS;
+/// How long a retirement waits for `unknown` commands. Some are never settled.
+const SETTLEMENT_TIMEOUT_NS: i64 = 5000 * MILLISECOND_NS;
 /// Between two checks of an aircraft that waits, unless a report arrives.
 const CHECK_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 
@@ -52,6 +54,10 @@ pub struct AircraftWork {
     pub phase: Phase,
     /// Since when the processes that a deployment has restarted have been healthy.
     pub healthy_since_ns: Option<i64>,
+    /// The IDs of those processes at that time.
+    pub observed_pids: Vec<(Process, Option<u32>)>,
+    /// When this coordinator first saw the aircraft's retirement without a command that may execute.
+    settlement_start_ns: Option<i64>,
     /// When this coordinator first saw the open step.
     step_start_ns: Option<i64>,
     /// The configuration before the open step, unless an earlier coordinator began that.
@@ -72,6 +78,8 @@ impl AircraftWork {
             queue,
             phase,
             healthy_since_ns: None,
+            observed_pids: Vec::new(),
+            settlement_start_ns: None,
             step_start_ns: None,
             previous: None,
             reports,
@@ -117,6 +125,10 @@ pub struct Check<'a> {
 }
 
 impl Check<'_> {
+    pub fn get_pid(self, process: Process) -> Option<u32> {
+        self.view.get_pid(self.aircraft, process)
+    }
+
     /// Returns those of `processes` that are unhealthy `elapsed_ns` after their start, without a controller that catches up.
     pub fn select_failed(self, processes: ProcessSet, elapsed_ns: i64) -> ProcessSet {
         let is_catching_up =
@@ -205,6 +217,9 @@ impl Coordinator {
                 {
                     Ok(None)
                 }
+                (Ok(None), Goal::Park { .. }) if !self.is_configuration_confirmed(check.aircraft) => {
+                    Err("most of its hosts have not answered".into())
+                }
                 (step, _) => step,
             };
             let wait = match step {
@@ -264,10 +279,14 @@ impl Coordinator {
         }
     }
 
-    fn prepare_step(&mut self, check: Check, work: &AircraftWork, task: Task, step: &Step) -> Result<(), Wait> {
+    fn prepare_step(&mut self, check: Check, work: &mut AircraftWork, task: Task, step: &Step) -> Result<(), Wait> {
         if !is_running(&step.configuration) {
             return if check.view.has_open_commands(check.aircraft) {
                 Err(Some("it has open commands".into()))
+            } else if check.view.has_unknown_commands(check.aircraft)
+                && check.now_ns - *work.settlement_start_ns.get_or_insert(check.now_ns) < SETTLEMENT_TIMEOUT_NS
+            {
+                Err(Some("it has commands with an unknown outcome".into()))
             } else if self.inventory.unrecovered_aircraft.contains(&check.aircraft)
                 && check.view.get_history_state(check.aircraft) != HistoryState::Incomplete
             {

@@ -42,6 +42,11 @@ pub trait FleetView {
         false
     }
 
+    /// Returns the ID in the process's latest heartbeat.
+    fn get_pid(&self, _aircraft: u32, _process: Process) -> Option<u32> {
+        None
+    }
+
     /// Returns the latest sample of each lane.
     fn get_lateness_samples(&self, _aircraft: u32) -> [Option<LatenessSample>; 3] {
         [None; 3]
@@ -49,6 +54,11 @@ pub trait FleetView {
 
     /// Returns whether a command of the aircraft may still execute.
     fn has_open_commands(&self, aircraft: u32) -> bool;
+
+    /// Returns whether the aircraft is reachable, and has an `unknown` command, which it may yet settle.
+    fn has_unknown_commands(&self, _aircraft: u32) -> bool {
+        false
+    }
 
     fn get_history_state(&self, _aircraft: u32) -> HistoryState {
         HistoryState::Complete

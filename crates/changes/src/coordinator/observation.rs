@@ -22,7 +22,14 @@ impl Coordinator {
             return verification;
         };
         let observation_ns = i64::from(goal.observation_ms) * MILLISECOND_NS;
+        // A supervisor restarts a process faster than the gateway notices its silence.
+        let has_restarted = |&&(process, pid): &&_| work.healthy_since_ns.is_some() && check.get_pid(process) != pid;
+        let restarted = work.observed_pids.iter().find(has_restarted).map(|&(process, _)| process);
+        let verification =
+            verification.and(restarted.map_or(Ok(()), |process| Err(Some(format!("{process} has restarted")))));
         if verification.is_ok() {
+            work.observed_pids =
+                iter_processes(step.changed).map(|process| (process, check.get_pid(process))).collect();
             let healthy_ns = check.now_ns - *work.healthy_since_ns.get_or_insert(check.now_ns);
             return if healthy_ns >= observation_ns || self.has_failed(step.task.revision) {
                 Ok(())
@@ -37,7 +44,7 @@ impl Coordinator {
             return Err(self.describe_host_failure(work, host_index));
         }
         let elapsed_ns = check.now_ns - installation_ns;
-        let failed = iter_processes(check.select_failed(step.changed, elapsed_ns)).next();
+        let failed = iter_processes(check.select_failed(step.changed, elapsed_ns)).next().or(restarted);
         let Some(process) = failed.filter(|_| elapsed_ns > START_TIMEOUT_NS) else {
             return verification;
         };

@@ -67,12 +67,38 @@ impl Coordinator {
         }
         let mut planner = Planner::new(self.get_placement(), &self.configurations);
         planner.plan_change(change)?;
+        self.verify_parked_states(change, &mut planner.goals)?;
         if let Some(id) = self.find_opposed_change(change, &planner.goals) {
             return Err(ApiError::Conflict(format!(
                 "change {id} is still running, and would undo this one; wait for it, or run `gerrow changes --cancel {id}` first"
             )));
         }
         self.verify_replica_names(&planner).map(|()| planner)
+    }
+
+    /// The planner has read whether an aircraft is parked from the journal, which may be stale.
+    fn verify_parked_states(&self, change: &Change, goals: &mut Vec<(u32, Goal)>) -> Result<(), ApiError> {
+        let is_unconfirmed = |aircraft| self.is_own_aircraft(aircraft) && !self.is_configuration_confirmed(aircraft);
+        match *change {
+            Change::Park { aircraft, is_parked } if goals.is_empty() && is_unconfirmed(aircraft) => {
+                goals.push((aircraft, Goal::Park { is_parked }))
+            }
+            Change::Apply { ref fleet, .. } if !fleet.may_retire_in_flight => {
+                let is_retired_unchecked = |&&(aircraft, goal): &&(u32, Goal)| {
+                    goal == Goal::Retire
+                        && !self.inventory.retired_aircraft.contains(&aircraft)
+                        && is_unconfirmed(aircraft)
+                };
+                if let Some((aircraft, _)) = goals.iter().find(is_retired_unchecked) {
+                    return Err(ApiError::Conflict(format!(
+                        "most hosts of aircraft {aircraft} have not answered since the gateway's start, so it may no longer be \
+                         parked; retry once they are reachable, or add --in-flight"
+                    )));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// The planner sees the aircraft's configurations, and not the tasks that will alter them. `goals` are those of `change`.

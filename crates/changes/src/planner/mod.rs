@@ -291,7 +291,7 @@ impl<'a> Planner<'a> {
 
     fn rotate_keys(&mut self, aircraft: u32) -> Result<(), ApiError> {
         let current = &self.configurations[&aircraft];
-        let key_epoch = current.key_epoch.checked_add(1).ok_or_else(|| {
+        let key_epoch = current.find_unused_key_epoch().ok_or_else(|| {
             ApiError::Conflict(format!(
                 "the keys of aircraft {aircraft} have been rotated {} times, which is the limit",
                 u8::MAX

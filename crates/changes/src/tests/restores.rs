@@ -158,3 +158,26 @@ fn stale_journal_that_reaches_no_host_resolves_no_removed_tail_number() {
     let is_stale = world.coordinator.get_inventory().tail_numbers == Some(tail_numbers);
     assert!(!(is_stale && world.coordinator.has_surveyed_revocations()), "bug 974: the removed tail number resolves");
 }
+
+#[test]
+fn rotation_that_a_stale_journal_has_planned_gives_unused_keys() {
+    let mut world = World::new(1, 6);
+    complete_change(&mut world, "lost", Change::RotateKeys);
+    start_on_snapshot(&mut world, Records::default());
+    complete_change(&mut world, "keys", Change::RotateKeys);
+    assert_eq!(world.coordinator.get_configurations()[&0].get_key_epochs(), (2, None));
+}
+
+#[test]
+fn stale_journal_completes_no_unparking_without_the_hosts() {
+    let mut world = World::new(1, 6);
+    complete_change(&mut world, "lost", Change::Park { aircraft: 0, is_parked: true });
+    world.hosts.down.extend((0..6).chain([GATEWAY_HOST, GATEWAY_HOST + 1]));
+    start_on_snapshot(&mut world, Records::default());
+    world.submit_change("undo", Change::Park { aircraft: 0, is_parked: false }).unwrap();
+    world.run_for(3);
+    assert_eq!(world.coordinator.get_progress("undo").unwrap().state, ChangeState::Running);
+    world.hosts.down.clear();
+    world.finish_changes();
+    assert_eq!(world.coordinator.describe_fleet().parked_aircraft.len(), 0);
+}

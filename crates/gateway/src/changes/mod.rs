@@ -6,7 +6,7 @@ mod store;
 mod transfers;
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
@@ -229,13 +229,17 @@ struct LeaderView<'a> {
     service: &'a Service,
     term: u64,
     refused_aircraft: BTreeSet<u32>,
-    /// The aircraft with open commands; `None` if the journal is unavailable.
-    busy_aircraft: OnceCell<Option<BTreeSet<u32>>>,
+    /// See [`Store::list_busy_aircraft`]; `None` if the journal is unavailable.
+    busy_aircraft: OnceCell<Option<BTreeMap<u32, bool>>>,
     /// The balancer asks about each process of an aircraft in turn.
     last_status: RefCell<Option<Arc<TimedStatus>>>,
 }
 
 impl LeaderView<'_> {
+    fn get_busy_aircraft(&self) -> Option<&BTreeMap<u32, bool>> {
+        self.busy_aircraft.get_or_init(|| self.service.store.list_busy_aircraft(self.term).ok()).as_ref()
+    }
+
     /// Returns the monotonic time at which `process` was last heard, or `None` unless it has `health`.
     fn find_heartbeat_ns(&self, aircraft: u32, process: Process, health: Health) -> Option<i64> {
         let mut last_status = self.last_status.borrow_mut();
@@ -258,6 +262,11 @@ impl FleetView for LeaderView<'_> {
         self.find_heartbeat_ns(aircraft, process, Health::Starting).is_some()
     }
 
+    fn get_pid(&self, aircraft: u32, process: Process) -> Option<u32> {
+        let latest = self.service.gateway.find_latest_status(aircraft)?;
+        latest.status.processes.iter().find(|other| other.process == process)?.pid
+    }
+
     fn get_lateness_samples(&self, aircraft: u32) -> [Option<LatenessSample>; 3] {
         self.service.gateway.find_latest_status(aircraft).map(|timed| timed.status.lateness_samples).unwrap_or_default()
     }
@@ -278,10 +287,12 @@ impl FleetView for LeaderView<'_> {
 
     /// The driver accepts commands until the roster refuses them.
     fn has_open_commands(&self, aircraft: u32) -> bool {
-        let is_reachable =
-            |aircraft| Process::CONTROLLERS.iter().any(|&process| self.get_heartbeat_ns(aircraft, process).is_some());
-        let list_busy = || self.service.store.list_busy_aircraft(self.service.get_own_term()?, is_reachable).ok();
         !self.refused_aircraft.contains(&aircraft)
-            || self.busy_aircraft.get_or_init(list_busy).as_ref().is_none_or(|busy| busy.contains(&aircraft))
+            || self.get_busy_aircraft().is_none_or(|busy| busy.get(&aircraft) == Some(&true))
+    }
+
+    fn has_unknown_commands(&self, aircraft: u32) -> bool {
+        Process::CONTROLLERS.iter().any(|&process| self.get_heartbeat_ns(aircraft, process).is_some())
+            && self.get_busy_aircraft().is_some_and(|busy| busy.contains_key(&aircraft))
     }
 }

@@ -1,6 +1,6 @@
 //! The coordinator's records among the journal's values.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use gerrow_changes::Records;
@@ -104,13 +104,12 @@ impl Store {
     }
 
     /// Returns the aircraft that have open commands, those that the driver has accepted and not yet committed included.
-    /// An `unknown` one counts only if `is_reachable` returns true for its aircraft, since nothing else can settle it.
-    pub fn list_busy_aircraft(&self, term: u64, is_reachable: impl Fn(u32) -> bool) -> Result<BTreeSet<u32>> {
+    /// Each has whether one of them is not `unknown`.
+    pub fn list_busy_aircraft(&self, term: u64) -> Result<BTreeMap<u32, bool>> {
         self.commit_edit(term, ValueEdit::Put(Vec::new()))?;
-        let mut commands = self.reader.begin_read()?.read_open_commands(|| ())?;
+        let commands = self.reader.begin_read()?.read_open_commands(|| ())?;
         let is_in_flight = |record: &CommandRecord| record.state != CommandState::Unknown;
-        commands.retain(|&aircraft, records| records.iter().any(is_in_flight) || is_reachable(aircraft));
-        Ok(commands.into_keys().collect())
+        Ok(commands.into_iter().map(|(aircraft, records)| (aircraft, records.iter().any(is_in_flight))).collect())
     }
 
     pub fn refresh_roster(&self) {
