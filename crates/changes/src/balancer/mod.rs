@@ -201,7 +201,11 @@ impl Balancer {
 
     /// The dead hosts come first, and then the slowest.
     fn evacuate_hosts(&mut self, coordinator: &mut Coordinator) {
-        self.open_targets.retain(|&aircraft, _| coordinator.is_changing(aircraft));
+        self.open_targets.retain(|&aircraft, _| {
+            [MoveCause::Automatic, MoveCause::DeadHost, MoveCause::Rollback]
+                .iter()
+                .any(|&cause| coordinator.has_move(aircraft, cause))
+        });
         let get_urgency = |index: &usize| match self.hosts.get(index)? {
             HostStatus { condition: HostCondition::Dead, .. } => Some(f64::INFINITY),
             HostStatus { condition: HostCondition::Slow | HostCondition::Overloaded, lateness_ms, .. } => *lateness_ms,
@@ -221,7 +225,11 @@ impl Balancer {
         let is_dense = mean_load * flying_count as f64 > MAX_MEAN_LOAD * iter_flying(coordinator).count() as f64;
         candidates.retain(|(_, source, _)| !is_dense || self.hosts[source].condition == HostCondition::Dead);
         for (_, source, aircraft) in candidates {
-            if self.open_targets.len() < MAX_OPEN_MOVES && !coordinator.is_changing(aircraft) {
+            // A change would wait for a dead host for good. A host that answers may only be running a broken release.
+            let is_urgent = self.hosts[&source].condition == HostCondition::Dead
+                && !coordinator.is_reachable(source)
+                && !coordinator.has_move(aircraft, MoveCause::DeadHost);
+            if self.open_targets.len() < MAX_OPEN_MOVES && (is_urgent || !coordinator.is_changing(aircraft)) {
                 self.request_move(coordinator, aircraft, source, mean_load);
             }
         }

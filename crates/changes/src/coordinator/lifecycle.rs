@@ -259,6 +259,12 @@ impl Coordinator {
         task.get_source() != Some(host_index) && !is_abandoned && task.goal != Goal::FollowRevocations
     }
 
+    /// Returns whether the host is unreachable, and its automatic move waits for the open step to end.
+    pub(super) fn is_host_dead(&self, work: &AircraftWork, host_index: usize) -> bool {
+        let is_move = |task: &Task| matches!(task.goal, Goal::Move(Move { cause: MoveCause::DeadHost, source, .. }) if source == host_index);
+        !self.is_reachable(host_index) && work.queue.tasks.iter().any(is_move)
+    }
+
     pub(super) fn describe_host_failure(&self, work: &AircraftWork, host_index: usize) -> Wait {
         let name = self.inventory.get_name(host_index);
         let describe_report =
@@ -494,7 +500,11 @@ impl Coordinator {
         let (stop_timeout_ns, fence_timeout_ns) = (STOP_TIMEOUT_NS + delivery_ns, FENCE_TIMEOUT_NS + 2 * delivery_ns);
         lagging.retain(|&index| !work.has_version(index, current.version));
         // The others get the version too, if they answer.
-        let is_required = |index| current.hosts.contains_key(&index) && self.is_host_required(step.task, index);
+        let is_required = |index| {
+            current.hosts.contains_key(&index)
+                && self.is_host_required(step.task, index)
+                && !self.is_host_dead(work, index)
+        };
         let is_answering = |index| elapsed_ns < fence_timeout_ns && self.exchanges.get_failure(index).is_none();
         let awaited =
             BTreeSet::from_iter(lagging.iter().copied().filter(|&index| is_required(index) || is_answering(index)));
@@ -520,8 +530,11 @@ impl Coordinator {
             if let Phase::Verifying { installation_ns } = work.phase { installation_ns } else { check.now_ns };
         work.phase = Phase::Verifying { installation_ns };
         let current = &self.configurations[&check.aircraft];
-        // A process on a drained host may be dead, and a later task moves it.
-        let is_staying = |process: &Process| self.inventory.is_active(current.get_slot(*process).host_index);
+        // A later task moves a process on a drained or a dead host.
+        let is_staying = |process: &Process| {
+            let host_index = current.get_slot(*process).host_index;
+            self.inventory.is_active(host_index) && !self.is_host_dead(work, host_index)
+        };
         let staying = iter_processes(step.changed).filter(is_staying).collect();
         if let Some(process) = iter_processes(check.select_unhealthy(staying, installation_ns)).next() {
             let is_late = elapsed_ns > FAILED_START_TIMEOUT_NS / 2;

@@ -234,9 +234,15 @@ impl Coordinator {
         Ok(self.describe_change(&record))
     }
 
+    pub(crate) fn has_move(&self, aircraft: u32, cause: MoveCause) -> bool {
+        let mut tasks = self.work.get(&aircraft).into_iter().flat_map(|work| &work.queue.tasks);
+        tasks.any(|task| matches!(task.goal, Goal::Move(goal) if goal.cause == cause))
+    }
+
     /// The move is dropped if the aircraft turns out to have a fault on another host.
     pub(crate) fn request_move(&mut self, aircraft: u32, goal: Move) -> Result<(), String> {
-        let current = self.configurations.get(&aircraft).filter(|_| !self.is_changing(aircraft));
+        let is_allowed = goal.cause == MoveCause::DeadHost || !self.is_changing(aircraft);
+        let current = self.configurations.get(&aircraft).filter(|_| is_allowed);
         let current = current.ok_or_else(|| format!("aircraft {aircraft} is unknown, or has another change"))?;
         let goal = Goal::Move(goal);
         self.get_placement()

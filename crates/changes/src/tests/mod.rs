@@ -1,4 +1,5 @@
 mod balancing;
+mod dead_hosts;
 mod deployments;
 mod key_files;
 mod restores;
