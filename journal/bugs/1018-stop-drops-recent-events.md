@@ -10,4 +10,7 @@ An independent test stopped `gerrow up` 1 s after a safe state. After the next s
 
 **Tests.** `test_orderly_stop_stores_the_events_of_a_recent_safe_state`, and `stop_stores_the_pending_observations_and_not_the_silence_of_the_stopped_processes`.
 
-**What stays.** A leader whose followers have stopped can't commit. It would have to keep its pending events in a file outside Raft, which a later leader on another machine fetches. That is a second path into the journal, and was not tried.
+**Second fix.** A leader whose followers have stopped can't commit, and soon stops leading. What the aircraft observes from then on is only in its memory, so no file of the leader could save it. But nothing said that events were missing.
+The collector's state now records whether a leader has stored the aircraft's stop. Without that, a leader that finds a new boot on all five computers stores `events_lost`. This also covers a power cut, and a gateway that stops before its aircraft.
+
+It is stored even if nothing had happened. The tests are `restart_of_every_computer_is_reported_as_a_loss_unless_their_stop_is_stored` and `test_stop_after_that_of_both_followers_reports_its_lost_events`.

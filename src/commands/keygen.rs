@@ -89,6 +89,9 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
     let is_layout_assumed = stored_registry.is_none() && (has_secret || stored_id.is_some());
     let mut registry = stored_registry.unwrap_or_else(|| KeyRegistry::new(&file));
     let is_base_layout = registry.is_base_layout(&file);
+    if is_base_layout {
+        file.validate_gateway_ranges()?;
+    }
     let differences = update_registry(&mut registry, &file, &arguments)?;
     let hosts = select_hosts(&file, &arguments, &differences);
     let paths = Vec::from_iter(hosts.iter().map(|host| directory.join(format!("{host}.keys"))));

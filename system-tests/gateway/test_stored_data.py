@@ -66,6 +66,25 @@ def test_orderly_stop_stores_the_events_of_a_recent_safe_state(start_fleet: Crea
     assert {"safe_state_entered", "safe_state_left"} <= kinds
 
 
+def test_stop_after_that_of_both_followers_reports_its_lost_events(start_fleet: CreateFleet) -> None:
+    """Bug 1018. The former leader starts last."""
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=3, replica_count=3))
+    _, followers = fleet.get_replica_roles()
+    wait_until(lambda: len(fleet.api.list_events(kind="started")) >= 12, "the first events are stored")
+    for machine in followers:
+        machine.stop()
+    with fleet.get_process("channel:0").pause(), fleet.get_process("channel:1").pause():
+        time.sleep(0.5)
+    fleet.stop_machines(signal.SIGINT)
+    for machine in followers:
+        machine.start()
+    fleet.get_leader()
+    fleet.start_machines()
+    fleet.wait_until_healthy()
+    wait_until(lambda: fleet.api.list_events(kind="restarted"), "the events of the start are stored")
+    assert {"safe_state_entered", "events_lost"} & {event["kind"] for event in fleet.api.list_events()}
+
+
 @pytest.mark.open_bug(1040)
 @pytest.mark.parametrize("resource", ["blocks", "inodes"])
 def test_restored_journal_is_served_on_a_full_disk(create_fleet: CreateFleet, resource: str) -> None:

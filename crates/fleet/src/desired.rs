@@ -39,17 +39,24 @@ impl Fleet {
             ("placement".into(), toml::Value::try_from(self.placement).expect("it is a name").to_string()),
             ("base_port".into(), self.base_port.to_string()),
             ("require_tokens".into(), self.gateways[0].requires_tokens.to_string()),
+            ("ground_interfaces".into(), format!("{:?}", self.ground_interfaces)),
         ]);
         let tuning = toml::Table::try_from(self.tuning).expect("the tuning is a table of numbers");
         settings.extend(tuning.iter().map(|(key, value)| (format!("tuning.{key}"), value.to_string())));
-        for (index, gateway) in self.gateways.iter().enumerate().take(self.count_gateways()) {
+        for (index, gateway) in self.gateways.iter().enumerate().take(self.live.gateway_count.unwrap_or(usize::MAX)) {
             let api_address = match gateway.api_address {
                 ApiAddress::Fixed(address) => address.to_string(),
                 ApiAddress::HostPort(port) => format!("port {port}"),
                 ApiAddress::LoopbackPort(port) => format!("port {port} on loopback"),
             };
             let mavlink_port = gateway.mavlink_base_port.map_or("absent".into(), |port| port.to_string());
-            let values = [("listen", api_address), ("mavlink_base_port", mavlink_port)];
+            let signing_key = if gateway.mavlink_signing_key_file.is_some() { "given" } else { "absent" };
+            let values = [
+                ("listen", api_address),
+                ("mavlink_base_port", mavlink_port),
+                ("mavlink_signing_key_file", signing_key.into()),
+                ("mavlink_unsigned_setpoints", gateway.mavlink_unsigned_setpoints.to_string()),
+            ];
             settings.extend(values.map(|(key, value)| (format!("`{key}` of gateway {index}"), value)));
         }
         settings

@@ -167,6 +167,17 @@ impl Fleet {
         read_fleet().with_context(|| format!("cannot read the fleet file {}", path.display()))
     }
 
+    /// Fails if, as a base layout, it gives some gateway no aircraft. A later fleet file doesn't divide the aircraft.
+    pub fn validate_gateway_ranges(&self) -> anyhow::Result<()> {
+        let (used_count, table_count) = (self.get_gateway_index(self.aircraft_count - 1) + 1, self.gateways.len());
+        ensure!(
+            used_count == table_count,
+            "there are {table_count} [[gateway]] tables, and {used_count} ranges of {} hold all aircraft; delete the other tables",
+            self.get_gateway_aircraft(0).len()
+        );
+        Ok(())
+    }
+
     /// Relative paths in `text` start at `base_directory`.
     pub(crate) fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
         let text = text.trim_start_matches('\u{feff}');
@@ -210,12 +221,6 @@ impl Fleet {
             fleet.gateways.push(GatewaySettings { requires_tokens: file.require_tokens, ..settings });
         }
         fleet.validate_ranges()?;
-        let (used_count, table_count) = (fleet.get_gateway_index(fleet.aircraft_count - 1) + 1, fleet.gateways.len());
-        ensure!(
-            used_count == table_count,
-            "there are {table_count} [[gateway]] tables, and {used_count} ranges of {} hold all aircraft; delete the other tables",
-            fleet.get_gateway_aircraft(0).len()
-        );
         for (index, host) in gateway_hosts.map(|index| (index, &fleet.hosts[index])) {
             let has_gateway = fleet.gateways.iter().any(|gateway| gateway.host_indexes.contains(&index));
             ensure!(has_gateway, "`gateway_hosts` lists {host}, which is no gateway's host");
@@ -253,7 +258,8 @@ mod tests {
 
     #[test]
     fn gateway_without_aircraft_is_refused() {
-        let error = parse_text(&format!("{}[[gateway]]\n", TEXT.replace("= 9", "= 4"))).unwrap_err();
+        let fleet = parse_text(&format!("{}[[gateway]]\n", TEXT.replace("= 9", "= 4"))).unwrap();
+        let error = fleet.validate_gateway_ranges().unwrap_err();
         assert!(error.to_string().contains("3 [[gateway]] tables, and 2 ranges of 2"), "{error}");
     }
 

@@ -181,6 +181,8 @@ impl<'a> Planner<'a> {
                  this fleet file, and start each with its new key file and this fleet file; no data moves"
             }
             "placement" => "the fleet's first `gerrow keygen` has fixed that key",
+            "ground_interfaces" => "restart each machine with this fleet file, the gateways' included",
+            _ if key.starts_with("`mavlink_") => "restart that gateway's machines with this fleet file",
             _ => "stop every machine, and start each with this fleet file",
         };
         Err(ApiError::Conflict(format!("{key} is {desired}, and the fleet flies with {value}; {advice}")))

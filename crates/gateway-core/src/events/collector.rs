@@ -44,6 +44,9 @@ pub struct CollectorState {
     /// The actuators whose gap has been reported, and whether it was waivable.
     #[serde(default)]
     gaps: BTreeMap<Process, bool>,
+    /// Whether the boots in `positions` may have made further observations: no leader has stored their stop.
+    #[serde(default)]
+    is_unfinished: bool,
 }
 
 struct Pending {
@@ -152,6 +155,8 @@ pub struct Collector {
     offset_ns: Option<i64>,
     /// At the gateway's stop, the processes that have announced their own.
     stopped: Option<ProcessSet>,
+    /// The computers whose unfinished boot from the stored state is not known to have ended unheard.
+    unfinished_computers: ProcessSet,
 }
 
 impl Collector {
@@ -159,6 +164,7 @@ impl Collector {
         let sources = state.positions.map(|position| Source { position, ..Source::default() });
         let silent = state.correlator.list_subjects(Process::GATEWAY);
         Self {
+            unfinished_computers: if state.is_unfinished { ProcessSet::COMPUTERS } else { ProcessSet::default() },
             aircraft,
             topology,
             state,
@@ -183,6 +189,15 @@ impl Collector {
             source.pending.len() >= MAX_PENDING_OBSERVATIONS || source.admitted_until_ns > now_ns + burst_ns;
         if is_limited {
             return None;
+        }
+        let has_ended_unheard = source.boot.is_none() && source.position.is_some_and(|(known, _)| known != boot);
+        if has_ended_unheard && self.unfinished_computers.has_any(process) {
+            self.unfinished_computers = self.unfinished_computers & !ProcessSet::from(process);
+            // While one computer runs on, it has seen what happened to the others.
+            if self.unfinished_computers.is_empty() {
+                let cause = "every computer restarted before a gateway had stored its last observations";
+                self.status_changes.push((now_ns, EventKind::EventsLost, Process::GATEWAY, cause.into()));
+            }
         }
         source.observe_boot(process, boot, self.offset_ns, now_ns);
         if end_index <= next_index {
@@ -287,6 +302,7 @@ impl Collector {
     ) -> Option<(Vec<AircraftEvent>, &CollectorState)> {
         let (previous, mut events) = (self.state.clone(), Vec::new());
         if let Some(offset_ns) = self.offset_ns {
+            self.state.is_unfinished = self.stopped.is_none_or(|stopped| stopped.is_empty());
             for Finding { frame, kind, process, cause } in self.correlate_due(status, now_ns, offset_ns) {
                 // At its frame's start an event could precede its cause, and a search from that time on would miss it.
                 let age_ns = now_ns.saturating_sub(offset_ns).saturating_sub((frame + 1).get_start_ns());

@@ -660,3 +660,26 @@ fn stop_during_the_fetch_of_a_backlog_leaves_the_observations_to_the_next_leader
     fixture.collector.prepare_stop(Default::default());
     assert_eq!(fixture.run_frames(1), []);
 }
+
+/// Bug 1018. A leader without followers can't commit the state of its stop.
+#[test]
+fn restart_of_every_computer_is_reported_as_a_loss_unless_their_stop_is_stored() {
+    for (is_stop_stored, restarted_count, expected_count) in [(false, 5, 1), (false, 4, 0), (true, 5, 0)] {
+        let mut fixture = Fixture::new(Topology::THREE_LANES);
+        for computer in Process::COMPUTERS {
+            fixture.send_page(computer, &[(990, computer, Booted(BOOT))]);
+        }
+        fixture.run_frames(200);
+        if is_stop_stored {
+            fixture.collector.prepare_stop(Process::COMPUTERS.into_iter().collect());
+            fixture.run_frames(1);
+        }
+        fixture.collector = Collector::new(0, Topology::THREE_LANES, fixture.stored_state.clone());
+        for (index, computer) in Process::COMPUTERS.into_iter().enumerate() {
+            let boot = if index < restarted_count { BootId([2; 8]) } else { BOOT };
+            fixture.collector.handle_page(computer, boot, &ObservationPage::default(), fixture.frame.get_start_ns());
+        }
+        let loss_count = fixture.collect_kinds().into_iter().filter(|&kind| kind == EventsLost).count();
+        assert_eq!(loss_count, expected_count, "is_stop_stored {is_stop_stored}, restarted_count {restarted_count}");
+    }
+}
