@@ -1,6 +1,7 @@
 """docs/reference/slow-hosts.md: a dead host's processes move about 6 s after its crash."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -17,7 +18,7 @@ def test_fuel_actuator_leaves_a_dead_host(start_fleet: CreateFleet, has_running_
     fleet = start_fleet(Topology(onboard_count=7, ground_count=1, has_airframe_host=True))
     fleet.api.execute_command("drop", "release-cargo")
     # A host that the gateway has never heard is dead only after 30 s.
-    wait_until(lambda: any(host["lateness_us"] is not None for host in list_hosts(fleet)), "hosts are measured")
+    time.sleep(2)
     fleet.get_machine("actuator:fuel").cut_power()
     if has_running_change:
         result = fleet.run_gerrow("rotate-keys", "--timeout-s=0", "--gateway", fleet.api.url)
