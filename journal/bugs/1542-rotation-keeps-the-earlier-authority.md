@@ -1,9 +1,11 @@
-# After a cancelled rotation, the next kept the earlier authority
+# Bug 1542: `rotate-keys` only finished an earlier rotation
 
-A tester found it on real processes. `gerrow rotate-keys` exited with 0 after `keygen --rotate-authority`, and a gateway with the earlier key file then released cargo.
+**Found by** a tester. A rotation had been cancelled in its first step. A later rotation of the authority exited with 0, and a gateway with the old key file still released the cargo.
 
-**Cause.** A cancelled rotation leaves the aircraft `Announced`. The next one has the same `key_epoch` as its goal, so it only finishes that, and a new authority is adopted only from `Idle`.
+**Cause.** The goal was the next key epoch. The processes already had that epoch's keys, from the old authority.
 
-**Fix.** None yet.
+**Fix.** The goal is the first epoch whose keys no process has got, so the change finishes the earlier rotation and then performs its own. A waiting rotation raises its goal in the same way when the hosts report a configuration that the journal had lost.
 
-**Test.** `test_earlier_authority_executes_no_command_after_a_rotation` is an expected failure.
+**Cost.** Three more steps in those cases, and one of the 255 epochs.
+
+**Tests.** `system-tests/operations/test_cancelled_rotation.py`, and `rotation_that_a_stale_journal_has_planned_gives_unused_keys`.

@@ -1,9 +1,12 @@
-# A running change kept a dead host's processes from moving
+# Bug 1545: a host that died during a change was never emptied
 
-A tester found it on real processes. A host crashed during a deployment. It was `dead` for 25 s beside an empty spare, and no fuel cut executed until a drain.
+**Found by** a tester, who crashed a host during `gerrow deploy`. Its fuel actuator stayed dead beside an empty spare host.
 
-**Cause.** The change waits for the dead host, and the balancer skips each aircraft that has a task.
+**Cause.** The change waited for the dead host, and the balancer skipped every aircraft with a task.
 
-**Fix.** None yet.
+**Fix.** The move off a dead and unreachable host joins the aircraft's other tasks, as a drain does. While it is queued, the open step no longer waits for that host.
+A host that still answers is left alone during a change, since its silence can be that of a broken release, which a move would spread.
 
-**Test.** `test_fuel_actuator_leaves_a_dead_host` is an expected failure.
+**Cost.** The dead host's processes are not observed with their new release. The move waits for the observation of another host's processes, for at most `--observation-s`.
+
+**Tests.** `host_that_dies_during_a_change_is_emptied`, and `system-tests/operations/test_moves_during_changes.py`.

@@ -1,9 +1,9 @@
-# An added aircraft made the fleet file invalid
+# Bug 1546: an added aircraft made the fleet file unreadable
 
-A tester found it on real processes. With three gateways, `gerrow apply` refused to go from three aircraft to four, and advised deleting a gateway.
+**Found by** a tester. With three gateways, `gerrow apply` refused a file that raised `aircraft` from 3 to 4.
 
-**Cause.** Every fleet file must divide into equal ranges that leave no gateway empty, although only the base layout uses them.
+**Cause.** Every fleet file had to give each gateway a range of aircraft, and ranges of two leave the third none. Only the base layout is divided that way.
 
-**Fix.** None yet.
+**Fix.** Only the `keygen` of a base layout applies that rule. It costs nothing.
 
-**Test.** `test_aircraft_is_added_to_a_fleet_of_three_gateways` is an expected failure.
+**Test.** `test_aircraft_is_added_to_a_fleet_of_three_gateways`.

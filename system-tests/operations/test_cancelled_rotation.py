@@ -19,12 +19,18 @@ def cancel_rotation_in_first_step(fleet: Fleet) -> None:
     with fleet.get_process("sensor:0").pause():
         result = fleet.run_gerrow("rotate-keys", "--timeout-s=0", "--json", "--gateway", fleet.api.url)
         change_id = json.loads(result.stdout)["change"]["id"]
-        wait_until(lambda: "is not healthy yet" in str(get_change(fleet)["waits"]), "the first step is open")
+        wait_until(
+            lambda: "is not healthy yet" in str(get_change(fleet)["waits"]),
+            "the first step is open",
+        )
         fleet.read_output("changes", "--cancel", change_id, "--gateway", fleet.api.url)
     wait_until(lambda: get_change(fleet)["state"] == "cancelled", "the change ends")
 
 
-@pytest.mark.parametrize("has_cancelled_rotation", [False, True])
+@pytest.mark.parametrize(
+    "has_cancelled_rotation",
+    [False, True],
+)
 def test_earlier_authority_executes_no_command_after_a_rotation(
     start_fleet: CreateFleet, has_cancelled_rotation: bool
 ) -> None:
@@ -34,7 +40,10 @@ def test_earlier_authority_executes_no_command_after_a_rotation(
         cancel_rotation_in_first_step(fleet)
     fleet.generate_keys("--rotate-authority")
     restart_in_turn([gateway])
-    require_setup(run_change(fleet, "rotate-keys")["change"]["state"] == "completed", "the rotation completes")
+    require_setup(
+        run_change(fleet, "rotate-keys")["change"]["state"] == "completed",
+        "the rotation completes",
+    )
     gateway.stop()
     fleet.key_generation -= 1
     gateway.start()

@@ -23,8 +23,14 @@ def test_fuel_actuator_leaves_a_dead_host(start_fleet: CreateFleet, has_running_
     if has_running_change:
         result = fleet.run_gerrow("rotate-keys", "--timeout-s=0", "--gateway", fleet.api.url)
         require_setup(result.returncode == 3, f"expected the exit code 3, got {result}")
-    wait_until(lambda: any(host["condition"] == "dead" for host in list_hosts(fleet)), "the host is dead")
+    wait_until(
+        lambda: any(host["condition"] == "dead" for host in list_hosts(fleet)),
+        "the host is dead",
+    )
     with contextlib.suppress(TimeoutError):
         wait_until(fleet.api.is_healthy, "the aircraft has all its processes again", 10)
     reply = fleet.api.post_command("cut", "cut-fuel-valve", ttl_ms=3000, wait_ms=3000)
-    assert reply.body.get("state") == "executed", (reply, fleet.api.get_json("/v1/fleet"))
+    assert reply.body.get("state") == "executed", (
+        reply,
+        fleet.api.get_json("/v1/fleet"),
+    )

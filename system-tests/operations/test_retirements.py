@@ -24,15 +24,23 @@ def test_retirement_completes_after_a_power_cut(start_fleet: CreateFleet, has_un
     fleet.wait_until_healthy()
     if has_unknown_command:
         reason = "its device has no record"
-        wait_until(lambda: reason in (fleet.api.get_command("drop").body["reason"] or ""), "the outcome is unknown")
+        wait_until(
+            lambda: reason in (fleet.api.get_command("drop").body["reason"] or ""),
+            "the outcome is unknown",
+        )
     run_change(fleet, "park", "1")
     write_retirement(fleet, 1)
     result = fleet.run_gerrow("apply", "fleet.toml", "--timeout-s=10", "--gateway", fleet.api.url)
     require_setup(result.returncode in (0, 3), result.stderr)
-    assert result.returncode == 0, (result.stdout, fleet.api.post_command("cut", "cut-fuel-valve", aircraft=1))
+    assert result.returncode == 0, (
+        result.stdout,
+        fleet.api.post_command("cut", "cut-fuel-valve", aircraft=1),
+    )
 
 
-def test_restored_gateway_retires_no_aircraft_that_is_no_longer_parked(start_fleet: CreateFleet) -> None:
+def test_restored_gateway_retires_no_aircraft_that_is_no_longer_parked(
+    start_fleet: CreateFleet,
+) -> None:
     fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=1, is_routed=True))
     [gateway], [machine] = fleet.replicas, fleet.onboard
     add_administrator(fleet)
@@ -41,7 +49,10 @@ def test_restored_gateway_retires_no_aircraft_that_is_no_longer_parked(start_fle
     run_change(fleet, "park", "1", "--undo")
     write_retirement(fleet, 1)
     arguments = ("apply", "fleet.toml", "--timeout-s=1", "--gateway", gateway.api.url)
-    require_setup("is not parked" in fleet.run_gerrow(*arguments).stderr, "the retirement is refused")
+    require_setup(
+        "is not parked" in fleet.run_gerrow(*arguments).stderr,
+        "the retirement is refused",
+    )
     gateway.stop()
     gateway.erase_disk()
     fleet.read_output("restore", "journal.backup", "--data-directory", gateway.address)
