@@ -1,9 +1,9 @@
-# A cancelled deployment was called reversed
+# Bug 1549: a cancelled deployment was called reversed
 
-A tester found it on real processes. A release that could not start was cancelled during its first restart. `gerrow changes` later said "reversed", and the processes stayed dead.
+**Found by** a tester, who cancelled a deployment while a channel didn't start. Ten seconds later `gerrow changes` said "reversed", and the broken release stayed.
 
-**Cause.** The cancellation drops the task that a failure would turn into a reversal, and the progress line prints "reversed" for any failure.
+**Cause.** The cancellation dropped the task of the open step, which a failure turns into the reversal.
 
-**Fix.** None yet.
+**Fix.** A step that fails restores its task, unless another deployment is queued. Aircraft without an open step stay as the cancellation left them. It costs nothing.
 
-**Test.** `test_cancelled_deployment_is_called_reversed_only_if_it_is` is an expected failure.
+**Test.** `test_cancelled_deployment_is_called_reversed_only_if_it_is`.

@@ -5,8 +5,6 @@ import json
 import shlex
 import time
 
-import pytest
-
 from launcher import CreateFleet, Fleet, Json, Topology, require_setup, wait_until
 
 
@@ -23,7 +21,6 @@ def cancel_waiting_change(fleet: Fleet, cause: str, *arguments: str) -> None:
     wait_until(lambda: get_change(fleet)["state"] != "running", "the change ends")
 
 
-@pytest.mark.open_bug(1549)
 def test_cancelled_deployment_is_called_reversed_only_if_it_is(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology(onboard_count=5, ground_count=1))
     # The release describes itself, and can't run a process.
@@ -36,7 +33,6 @@ def test_cancelled_deployment_is_called_reversed_only_if_it_is(start_fleet: Crea
     assert "reversed" not in listing or fleet.api.get_json("/v1/fleet")["releases"] == {}, listing
 
 
-@pytest.mark.open_bug(1550)
 def test_fuel_actuator_leaves_a_dead_host_whose_drain_was_cancelled(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology(onboard_count=7, ground_count=1, has_airframe_host=True))
     machine = fleet.get_machine("actuator:fuel")

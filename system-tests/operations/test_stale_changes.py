@@ -166,7 +166,8 @@ def test_equally_old_fleet_file_returns_no_tail_number(physics: RecordingPhysics
     start_on_snapshot(fleet, snapshot, text)
 
     def is_refused() -> bool:
-        status = fleet.api.send_request("POST", "/v1/aircraft/N1GF/commands", {"id": "drop", "action": "release-cargo"}).status
+        body = {"id": "drop", "action": "release-cargo"}
+        status = fleet.api.send_request("POST", "/v1/aircraft/N1GF/commands", body).status
         assert status not in range(200, 300)
         return status == 400
 

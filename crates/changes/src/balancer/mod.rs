@@ -70,7 +70,7 @@ struct HostStatus {
 #[derive(Default)]
 pub struct Balancer {
     lateness: LatenessTable,
-    /// Of the active onboard hosts, by host index.
+    /// Of the onboard hosts that are active or have processes, by host index.
     hosts: BTreeMap<usize, HostStatus>,
     /// By host index, as of its last report. No list is empty.
     suspended_aircraft: BTreeMap<usize, Vec<u32>>,
@@ -167,7 +167,12 @@ impl Balancer {
             };
             (index, HostStatus { lateness_ms: lateness_ms.get(&index).copied(), liveness, ..previous })
         };
-        let indexes = coordinator.get_placement().iter_active_hosts(HostRole::Onboard).map(|host| host.index);
+        // A cancelled drain leaves its host with processes.
+        let placement = coordinator.get_placement();
+        let is_used =
+            |&index: &usize| placement.inventory.is_active(index) || placement.usage.count_processes(index) > 0;
+        let onboard = placement.inventory.hosts.iter().filter(|(_, host)| host.role == HostRole::Onboard);
+        let indexes = onboard.map(|(&index, _)| index).filter(is_used);
         self.hosts = indexes.map(update_host).collect();
     }
 
@@ -201,11 +206,9 @@ impl Balancer {
 
     /// The dead hosts come first, and then the slowest.
     fn evacuate_hosts(&mut self, coordinator: &mut Coordinator) {
-        self.open_targets.retain(|&aircraft, _| {
-            [MoveCause::Automatic, MoveCause::DeadHost, MoveCause::Rollback]
-                .iter()
-                .any(|&cause| coordinator.has_move(aircraft, cause))
-        });
+        let is_automatic =
+            |goal: Move| matches!(goal.cause, MoveCause::Automatic | MoveCause::DeadHost | MoveCause::Rollback);
+        self.open_targets.retain(|&aircraft, _| coordinator.has_move(aircraft, is_automatic));
         let get_urgency = |index: &usize| match self.hosts.get(index)? {
             HostStatus { condition: HostCondition::Dead, .. } => Some(f64::INFINITY),
             HostStatus { condition: HostCondition::Slow | HostCondition::Overloaded, lateness_ms, .. } => *lateness_ms,
@@ -228,7 +231,9 @@ impl Balancer {
             // A change would wait for a dead host for good. A host that answers may only be running a broken release.
             let is_urgent = self.hosts[&source].condition == HostCondition::Dead
                 && !coordinator.is_reachable(source)
-                && !coordinator.has_move(aircraft, MoveCause::DeadHost);
+                && !coordinator.has_move(aircraft, |goal| {
+                    goal.cause == MoveCause::DeadHost || (goal.cause, goal.source) == (MoveCause::Drain, source)
+                });
             if self.open_targets.len() < MAX_OPEN_MOVES && (is_urgent || !coordinator.is_changing(aircraft)) {
                 self.request_move(coordinator, aircraft, source, mean_load);
             }
@@ -266,7 +271,8 @@ impl Balancer {
             };
             let max_load = (max_load_ratio * mean_load).max(mean_load + MIN_LOAD_MARGIN);
             let has_capacity = open_count < max_open_count && load as f64 <= max_load;
-            (is_normal && is_faster && !has_conflict && has_capacity).then_some((load, index))
+            (is_normal && placement.inventory.is_active(index) && is_faster && !has_conflict && has_capacity)
+                .then_some((load, index))
         };
         for (_, target) in BTreeSet::from_iter(self.hosts.iter().filter_map(rank_target)) {
             if coordinator.request_move(aircraft, Move { processes, source, target, cause }).is_ok() {

@@ -59,6 +59,10 @@ impl Coordinator {
                 .get_or_insert(format!("{process} of aircraft {aircraft} on host {host} did not stay healthy"));
         }
         self.unwritten.history = Some(self.history.clone());
+        // A cancellation has dropped the task that becomes the reversal.
+        if !goal.is_reversal && !work.queue.tasks.iter().any(|task| matches!(task.goal, Goal::Deploy(_))) {
+            work.queue.tasks.push(step.task);
+        }
         Ok(())
     }
 

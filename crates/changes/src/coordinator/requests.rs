@@ -234,9 +234,9 @@ impl Coordinator {
         Ok(self.describe_change(&record))
     }
 
-    pub(crate) fn has_move(&self, aircraft: u32, cause: MoveCause) -> bool {
+    pub(crate) fn has_move(&self, aircraft: u32, is_selected: impl Fn(Move) -> bool) -> bool {
         let mut tasks = self.work.get(&aircraft).into_iter().flat_map(|work| &work.queue.tasks);
-        tasks.any(|task| matches!(task.goal, Goal::Move(goal) if goal.cause == cause))
+        tasks.any(|task| matches!(task.goal, Goal::Move(goal) if is_selected(goal)))
     }
 
     /// The move is dropped if the aircraft turns out to have a fault on another host.

@@ -25,3 +25,30 @@ fn host_that_dies_during_a_change_is_emptied() {
         }
     }
 }
+
+#[test]
+fn host_whose_drain_was_cancelled_is_emptied_when_it_dies() {
+    let (mut world, mut balancer) = (World::new(1, 7), Balancer::default());
+    world.submit_change("drain", Change::Drain { host_index: 2 }).unwrap();
+    world.coordinator.cancel_change("drain").unwrap();
+    for tick_index in 0..30 * 50 {
+        world.hosts.down.extend((tick_index >= 100).then_some(2));
+        assert!(tick_index > 100 || world.is_host_used(2));
+        balancer.request_moves(&mut world.coordinator, world.hosts.now_ns, &world.hosts);
+        world.run_tick(usize::MAX);
+    }
+    assert!(!world.is_host_used(2));
+}
+
+#[test]
+fn drain_of_a_dead_host_causes_no_automatic_move() {
+    let (mut world, mut balancer) = (World::new(1, 8), Balancer::default());
+    balancer.request_moves(&mut world.coordinator, 0, &world.hosts);
+    world.hosts.down.extend([2, 6, 7]);
+    world.submit_change("drain", Change::Drain { host_index: 2 }).unwrap();
+    for _ in 0..30 * 50 {
+        balancer.request_moves(&mut world.coordinator, world.hosts.now_ns, &world.hosts);
+        world.run_tick(usize::MAX);
+    }
+    assert!(balancer.describe_fleet(&world.coordinator).automatic_moves.is_empty());
+}
