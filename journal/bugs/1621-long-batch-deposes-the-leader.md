@@ -1,0 +1,12 @@
+# A long batch at a follower deposes the leader (open)
+
+**Found by.** An independent test of the fix of [bug 1261](1261-rejections-delay-fuel-cut-of-a-batch.md), which caused it.
+
+**Trigger.** A follower gets a batch with over 512 dated setpoints of one action ahead of a fuel cut, and its link to the leader has 10 Mbit/s.
+
+**Effect.** With 1,023 setpoints the leader changed, and another aircraft's fuel cuts got 503 or took up to 3.8 s. With 700 they took 2.4 s. With 511 they are not delayed.
+The earlier build kept its leader and took at most 0.7 s for them, but the batch's own cut expired.
+
+**Cause.** `submit_queue` in `crates/gateway/src/http/batch.rs` copies up to 256 rejected IDs of the first sequence into each request of the next. With IDs of 40 bytes that is one message of 5 MB, which precedes the follower's other traffic to the leader.
+
+**Test.** `system-tests/commands/test_long_batches.py`.
