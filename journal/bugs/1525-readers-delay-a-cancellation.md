@@ -8,7 +8,7 @@
 
 **Cause.** `cancel_command` in `crates/gateway/src/handle/commands.rs` first waits for `lookup_permits`, in one queue with every client's look-up and with a timeout of 1 s. All requests but streams also share the two `api` threads in order of arrival, and `describe_api` in `crates/gateway/src/http/routes.rs` builds its reply there each time.
 
-**Fix.** Reads start one at a time, each after the tasks that were ready before it, so the run queue stays short however many wait.
+**Fix.** Reads start one at a time, each after the tasks that were ready before it, so the run queue stays short however many wait. Submissions and cancellations also have their own permits for the journal, which these figures lack.
 With 3,900 readers on two cores, the slowest tenth of the cancellations began at 0.03 and 0.04 s in two runs, against 1.2 s; no reader got 429, against 45%.
 
 **Cost.** Those readers got 25 to 30% fewer successful replies, and waited twice as long. The reads that `gerrow uplink` needs first are exempt, so a flood of those is not paced. Nor are the requests of other gateways.

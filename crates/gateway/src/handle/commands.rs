@@ -9,6 +9,7 @@ use gerrow_gateway_core::operation::{Operation, Reply, SubmitRequest, Successors
 use gerrow_journal::inbox::Withdrawal;
 use gerrow_journal::read_unix_time_ms;
 use gerrow_record::{CommandId, CommandState, Process};
+use tokio::sync::Semaphore;
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, timeout_at};
@@ -84,7 +85,7 @@ impl Gateway {
 
     /// Returns the command once the cancellation is durable. It may still execute; its outcome tells.
     pub async fn cancel_command(&self, id: &CommandId, operator: &Operator) -> Result<Command, ApiError> {
-        let command = self.find_row(id, None).await?;
+        let command = self.read_row(&self.0.write_permits, id, None).await?;
         operator.authorize_action(command.action)?;
         // An earlier cancellation may have lost its race, and set `cancel_requested`.
         let had_executed = command.state == CommandState::Executed;
@@ -120,9 +121,23 @@ impl Gateway {
     /// Returns the journal's row, which may be stale if it has no outcome. Fails with `NotFound` only if the ID is proven
     /// to be new for `target`, where that is given.
     pub(crate) async fn find_row(&self, id: &CommandId, target: Option<Target>) -> Result<Command, ApiError> {
+        self.read_row(&self.0.lookup_permits, id, target).await
+    }
+
+    /// Waits for no leader and no fetch, so false does not prove that the ID is new.
+    pub(crate) async fn has_stored_row(&self, id: CommandId) -> bool {
+        matches!(self.read_journal(&self.0.lookup_permits, move |view| view.find_command(&id)).await, Ok(Some(_)))
+    }
+
+    async fn read_row(
+        &self,
+        permits: &Arc<Semaphore>,
+        id: &CommandId,
+        target: Option<Target>,
+    ) -> Result<Command, ApiError> {
         self.0.group.wait_until_current().await?;
         let key = id.clone();
-        if let Some(command) = self.read_journal(&self.0.lookup_permits, move |view| view.find_command(&key)).await? {
+        if let Some(command) = self.read_journal(permits, move |view| view.find_command(&key)).await? {
             return Ok(command);
         }
         self.0.group.call_leader(Operation::Find { id: id.clone(), target }).await.map(Reply::into_command)
@@ -177,7 +192,10 @@ impl Gateway {
         match reply {
             Reply::Found(command) if !command.state.is_final() => {
                 // A repeated call finds its own write, so no error may say that nothing was stored.
-                let row = self.find_row(&command.id, None).await.map_err(ApiError::report_unknown_result)?;
+                let row = self
+                    .read_row(&self.0.write_permits, &command.id, None)
+                    .await
+                    .map_err(ApiError::report_unknown_result)?;
                 Ok(select_later_state(row, command))
             }
             reply => Ok(reply.into_command()),

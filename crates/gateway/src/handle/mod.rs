@@ -73,6 +73,8 @@ struct Shared {
     /// Searches have their own permits, so that many of them don't delay a client that follows its command.
     lookup_permits: Arc<Semaphore>,
     search_permits: Arc<Semaphore>,
+    /// For the look-ups within a submission or a cancellation.
+    write_permits: Arc<Semaphore>,
     /// A submission waits for the value of the tokens, and must not wait for clients' reads.
     value_permits: Arc<Semaphore>,
 }
@@ -149,6 +151,7 @@ impl Gateway {
             missed_points: Mutex::default(),
             idle_readers: Mutex::default(),
             lookup_permits: Arc::new(Semaphore::new(4)),
+            write_permits: Arc::new(Semaphore::new(4)),
             search_permits: Arc::new(Semaphore::new(2)),
             value_permits: Arc::new(Semaphore::new(4)),
         }))

@@ -35,7 +35,7 @@ fn submit_with_replies(create_replies: fn(Command) -> Vec<MockReply>) -> ApiErro
     );
     let gateway =
         Gateway::new(0..1, std::iter::once((0, status)), Default::default(), law, directory.path().into(), group);
-    gateway.0.lookup_permits.forget_permits(usize::MAX);
+    gateway.0.write_permits.forget_permits(usize::MAX);
     let request = CommandRequest {
         id: spec.id.to_string(),
         action: spec.action.to_string(),
