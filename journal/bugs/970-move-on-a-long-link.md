@@ -9,6 +9,9 @@ While the old channel and sensor still reach only some peers, the three channels
 
 **Cost.** On such a link the slot is empty for about four round trips, and a moved actuator takes no command meanwhile. Nothing changes on a local link.
 
-**Left.** An old host that the gateway can't reach, and that some hosts can, still runs during the fence. The channels would have to fall back to the samples that two of them share.
+**Second fix.** An old host that the gateway can't reach still runs during the fence, which lasted from the gateway's first delivery to its last. Only the two channels that stay must fence it together.
+So the host of each passes the version to the other at once, over the onboard network. They then differ for one exchange and one poll of the supervisor, about 20 ms, and the safe state takes five frames.
 
-**Test.** `old_host_stops_before_the_others_fence_it_on_a_long_link`.
+That costs one more exchange between those hosts for each move of a sensor, and can still cost a frame or two. To miss none, the channels would have to fall back to the samples that two of them share.
+
+**Tests.** `old_host_stops_before_the_others_fence_it_on_a_long_link`, and `test_move_off_a_host_that_only_the_gateway_has_lost_causes_no_safe_state`.

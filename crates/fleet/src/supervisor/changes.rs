@@ -18,7 +18,7 @@ use gerrow_runtime::process::reap_child;
 use rustix::process::Signal;
 
 use super::collector::Source;
-use super::gossip::{Contacts, Gossip};
+use super::gossip::{Contacts, Gossip, push_configurations};
 use super::log::log_warning;
 use super::plan::{MAX_UPDATE_AIRCRAFT_COUNT, Plan, RELAY_IDS};
 use super::releases::ReleaseStore;
@@ -104,6 +104,28 @@ impl Changes {
         });
     }
 
+    /// Passes the move of a sensor from this host's channel to the hosts of the other channels that stay. Channels disagree
+    /// while only some of them hear the old sensor, and the gateway's deliveries can be seconds apart.
+    fn share_sensor_moves(&self, plan: &Plan, moved: &[ProcessId]) {
+        let (fleet, own_index) = (&plan.addresses.fleet, plan.config.host_index);
+        let mut by_host = BTreeMap::<usize, Vec<_>>::new();
+        for &ProcessId { aircraft, .. } in moved.iter().filter(|id| Process::SENSORS.contains(&id.process)) {
+            let channels = Process::CHANNELS.map(|process| ProcessId { aircraft, process });
+            let mut hosts =
+                BTreeSet::from_iter(channels.iter().filter(|id| !moved.contains(id)).map(|&id| fleet.get_host(id)));
+            if let (true, Some(configuration)) = (hosts.remove(&own_index), fleet.get_configuration(aircraft)) {
+                hosts
+                    .into_iter()
+                    .for_each(|index| by_host.entry(index).or_default().push(configuration.get_signed().clone()));
+            }
+        }
+        for (host_index, configurations) in by_host {
+            let address =
+                SocketAddrV4::new(plan.addresses.get_host_address(host_index), plan.config.fleet.get_status_port());
+            push_configurations(self.store.clone(), address, configurations);
+        }
+    }
+
     fn update_contacts(&self, plan: &Plan, aircraft: u32, status_port: u16) {
         let (fleet, own_index) = (&plan.addresses.fleet, plan.config.host_index);
         let sides =
@@ -156,6 +178,7 @@ impl Supervisor {
             changes.unplanned_aircraft.insert(aircraft);
             self.plan.addresses.fleet.install_configuration(configuration);
         }
+        changes.share_sensor_moves(&self.plan, &moved);
         let mut failures = BTreeMap::new();
         let unplanned = std::mem::take(&mut changes.unplanned_aircraft);
         self.record_moves(&moved);

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
-use gerrow_configuration::{HostRequest, exchange_with_host};
+use gerrow_configuration::{HostRequest, SignedConfiguration, exchange_with_host};
 use gerrow_runtime::host_aliases::resolve_ipv4_address;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -77,6 +77,20 @@ impl Gossip {
         by_aircraft.remove(&aircraft);
         by_aircraft.extend(contacts.map(|contacts| (aircraft, contacts)));
     }
+}
+
+/// Gives `configurations` to one host from a new thread, so that no exchange with a dead host delays that. The periodic
+/// exchanges make up for a failure.
+pub fn push_configurations(
+    store: Arc<ConfigurationStore>,
+    address: SocketAddrV4,
+    configurations: Vec<SignedConfiguration>,
+) {
+    let _ = thread::Builder::new().name("gossip-push".into()).spawn(move || {
+        let keys = (&store.credentials.secret_key, &store.credentials.authority_key);
+        let request = HostRequest { configurations, ..HostRequest::default() };
+        exchange_with_host(resolve_ipv4_address(address).into(), keys, &request, EXCHANGE_TIMEOUT)
+    });
 }
 
 /// Returns, in random order, each address that `select_addresses` yields, with the aircraft for which it does.
