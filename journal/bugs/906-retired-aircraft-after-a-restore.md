@@ -14,3 +14,4 @@ Searches and streams list a marked aircraft in `incomplete_aircraft`, as well as
 **Test.** `test_restored_gateway_reports_the_gap_of_a_retired_aircraft`.
 
 **907, open.** After any live change, `gerrow up` refuses another `--aircraft` or `--surface-lanes`. It derives its authority from the layout, so it rejects its own `data/configurations`.
+Setting that file aside was considered and rejected: a retired aircraft would fly again, and an added or rekeyed one would lose the keys that verify its logs. A fix must sign each stored configuration again for the new layout, and was not tried.

@@ -8,6 +8,7 @@ An independent test named a follower that was cut off while an aircraft was adde
 
 **Cost.** Two more requests to each gateway for `all`.
 
-**Still open.** `GET /v1/aircraft` at a replica that has just started can lack a transferred aircraft for about 0.5 s.
+**Still open.** `GET /v1/aircraft` at a replica that has just started can lack a transferred aircraft for about 0.5 s. The list follows the replica's own supervisor.
+A 503 while the roster has an aircraft that the supervisor lacks would also hide the whole fleet during each addition, so it was not tried. The expected failure is `test_replica_that_has_missed_a_transfer_lists_its_aircraft`.
 
 **Tests.** `test_all_includes_an_aircraft_that_an_isolated_replica_lacks`, `aircraft_in_transfer_belongs_to_exactly_one_gateway`.

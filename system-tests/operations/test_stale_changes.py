@@ -302,6 +302,40 @@ def test_restored_gateway_reports_the_gap_of_a_retired_aircraft(
     assert "it may have been used" in fleet.api.get_command("drop").body["error"]
 
 
+@pytest.mark.open_bug(710)
+def test_empty_gateway_denies_no_added_aircraft_before_its_hosts_answer(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=1))
+    [gateway], [onboard] = fleet.replicas, fleet.onboard
+    apply_topology(fleet, replace(fleet.topology, aircraft_count=2))
+    require_setup(fleet.api.retry_command("drop", "release-cargo", aircraft=1).status == 200, "expected an outcome")
+    onboard.stop()
+    gateway.stop()
+    gateway.erase_disk()
+    gateway.start()
+    wait_until(lambda: fleet.api.send_request("GET", "/v1/fleet").status == 200, "the gateway has started")
+    assert fleet.api.post_command("drop", "release-cargo", aircraft=1).status == 503
+
+
+@pytest.mark.open_bug(987)
+@pytest.mark.intermittent
+def test_replica_that_has_missed_a_transfer_lists_its_aircraft(start_fleet: CreateFleet) -> None:
+    fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=6, gateway_count=2, replica_count=3))
+    late = fleet.replicas[-1]
+    late.stop()
+    wait_until(lambda: fleet.replicas[-2].api.send_request("GET", "/v1/roster").status == 200, "gateway 1 has a leader")
+    result = fleet.run_gerrow(
+        "transfer", "0", "--to-gateway=1", "--timeout-s=20", "--gateway", fleet.replicas[0].api.url
+    )
+    require_setup(result.returncode == 0, f"expected a completed transfer, got {result}")
+    late.start()
+
+    def list_numbers() -> list[int] | None:
+        reply = late.api.send_request("GET", "/gateways/1/v1/aircraft")
+        return [aircraft["number"] for aircraft in reply.body["aircraft"]] if reply.status == 200 else None
+
+    assert wait_until(list_numbers, "the replica lists aircraft", 30, 0.005) == [0, 1]
+
+
 @pytest.mark.open_bug(907)
 def test_up_starts_with_more_aircraft_after_a_change(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology())

@@ -84,3 +84,16 @@ def test_host_refuses_a_change_whose_data_the_release_has_not_moved(start_fleet:
     for machine in old_machines:
         machine.start()
         assert (machine.wait_for_exit(), "is from another layout" in machine.read_log()) == (2, True)
+
+
+@pytest.mark.open_bug(782)
+def test_blank_host_waits_for_data_that_the_release_has_not_moved(start_fleet: CreateFleet, binary: Path) -> None:
+    fleet = start_fleet(Topology(onboard_count=1, ground_count=1), get_release("b92710e"))
+    fleet.api.execute_command("drop", "release-cargo")
+    fleet.stop_machines()
+    fleet.apply_topology(Topology(onboard_count=5, ground_count=1))
+    fleet.binary = binary
+    blank = fleet.onboard[3]
+    blank.start()
+    wait_until(lambda: not blank.is_running() or "Started" in blank.read_log(), "the host starts or exits")
+    assert "Started" not in blank.read_log()
