@@ -9,6 +9,6 @@ Letting the retirement wait was rejected, since the aircraft refuses a fuel cut 
 
 **Cost.** An aircraft that is parked and switched off needs `--in-flight` if the gateway has restarted since.
 
-**Left.** By reading, a drain or a deployment that is planned before the hosts have answered omits an aircraft that, by the stale journal, needs no step. Running it again includes that aircraft.
+**Left.** A drain or a deployment can still be planned on a stale configuration ([1590](1590-stale-plan-omits-an-aircraft.md)).
 
 **Tests.** `test_restored_gateway_retires_no_aircraft_that_is_no_longer_parked`, and `stale_journal_completes_no_unparking_without_the_hosts`.

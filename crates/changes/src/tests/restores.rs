@@ -181,3 +181,14 @@ fn stale_journal_completes_no_unparking_without_the_hosts() {
     world.finish_changes();
     assert_eq!(world.coordinator.describe_fleet().parked_aircraft.len(), 0);
 }
+
+#[test]
+#[should_panic(expected = "bug 1590: the drained host still runs processes")]
+fn drain_that_a_stale_journal_has_planned_empties_its_host() {
+    let mut world = World::new(1, 7);
+    complete_change(&mut world, "lost", Change::Drain { host_index: 0 });
+    assert!(world.is_host_used(6));
+    start_on_snapshot(&mut world, Records::default());
+    complete_change(&mut world, "drain", Change::Drain { host_index: 6 });
+    assert!(!world.is_host_used(6), "bug 1590: the drained host still runs processes");
+}
