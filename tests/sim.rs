@@ -128,3 +128,17 @@ fault = [{ kind = "byzantine", target = "sensor:1", mode = "replay", at_s = 1 }]
     let frames = &read_report(directory.path())["frames"];
     assert_eq!((frames["total"].as_u64(), frames["missed"].as_u64()), (Some(6000), Some(0)));
 }
+
+/// Eight aircraft for each of six onboard hosts. A host has one core for them, as if its packets took the other.
+#[test]
+#[should_panic(expected = "bug 763: over 1% of the frames are missed")]
+fn small_machines_fly_eight_aircraft_each() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "aircraft = 48\nhosts = 8\nduration_s = 3\nbus = { loss = 0.01 }\n\
+                    machines = { profile = \"shared_two_cores\", cores = 1 }";
+    fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    run_gerrow(directory.path(), 2, "sim scenario.toml --output-directory out");
+    let frames = &read_report(directory.path())["frames"];
+    let [missed_count, total_count] = ["missed", "total"].map(|field| frames[field].as_u64().unwrap());
+    assert!(missed_count * 100 <= total_count, "bug 763: over 1% of the frames are missed: {frames}");
+}

@@ -123,3 +123,15 @@ fn dense_fleet_leaves_a_dead_host_and_no_slow_one() {
     assert_eq!(count_moved(run_balancer(16 * HOST_COUNT as u32, Some(1), None)), 0);
     assert!(!run_balancer(16 * HOST_COUNT as u32, None, Some(1)).is_host_used(1));
 }
+
+/// To the coordinator, a starved host or one that has suspended the aircraft is as silent as a dead one.
+#[test]
+#[should_panic(expected = "bug 762: the aircraft has not regained a second channel")]
+fn aircraft_leaves_one_of_two_silent_hosts() {
+    let mut world = World::new(4, HOST_COUNT + 2);
+    world.hosts.down.insert(1);
+    let world = run_world(world, None, Some(0), select_rotating_probe);
+    let is_heard = |&channel: &Process| world.hosts.get_heartbeat_ns(0, channel).is_some();
+    let channel_count = Process::CHANNELS.into_iter().filter(is_heard).count();
+    assert!(channel_count >= 2, "bug 762: the aircraft has not regained a second channel");
+}

@@ -93,3 +93,20 @@ fn p4_busy_core_recovers_from_a_stall_within_half_a_second() {
         assert!(missed_count < AIRCRAFT_COUNT, "{missed_count} missed frames at {demand_percent}%");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 664: the core has not recovered")]
+fn p4_nearly_full_core_recovers_from_a_stall_within_two_seconds() {
+    for demand_percent in [90, 95] {
+        let mut core = SharedCore::start_with_demand(demand_percent);
+        for _ in 0..2 {
+            core.now_ns += 30 * MILLISECOND_NS;
+            core.run_frames(100);
+            let missed_count = core.run_frames(50);
+            assert!(
+                missed_count < AIRCRAFT_COUNT,
+                "bug 664: the core has not recovered: {missed_count} missed frames at {demand_percent}%"
+            );
+        }
+    }
+}
