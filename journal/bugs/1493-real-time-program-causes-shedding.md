@@ -9,4 +9,6 @@
 **Fix.** Once an aircraft of the core has flown for half a second, that thread has priority 10, just below the frames. The measured costs cover the case in which frames and services together fill the core, within 1 s.
 Before that no cost is known, so the thread keeps priority 3, and such a loop can still suspend aircraft during a start.
 
+**Cost.** If a host withholds so much time that frames and services fill a core which the costs say is not full, nothing is suspended until the frames alone fill it. That case was not measured.
+
 **Test.** `loop_of_another_program_below_the_frames_is_no_saturation` in `crates/fleet/src/supervisor/core_shedding.rs`.

@@ -56,7 +56,8 @@ The capacity comes from a flight at 24 aircraft a core, where a frame costs more
 No run had a violation, and every discrete command to a suspended aircraft that no setpoint held up executed. The fuel cuts for all took 0.57 s at 0.9, and 1.9 s at 1.4.
 The earlier code was not run beside these: it refuses over 43 aircraft a core, and stalls the whole machine below that. Its figures are in [the bug's entry](../bugs/1010-saturated-cores-stop-commands.md). The gain of the cores without aircraft has not been measured by itself.
 
-Bugs [1402](../bugs/1402-shedding-of-a-fleet-that-fits.md), [1490](../bugs/1490-retirement-swaps-the-suspended-aircraft.md) and [1491](../bugs/1491-spinning-process-suspends-its-neighbors.md) have changed the thresholds and the cores without aircraft since.
+Bugs [1402](../bugs/1402-shedding-of-a-fleet-that-fits.md), [1490](../bugs/1490-retirement-swaps-the-suspended-aircraft.md), [1491](../bugs/1491-spinning-process-suspends-its-neighbors.md) and [1493](../bugs/1493-real-time-program-causes-shedding.md) have changed the thresholds and the cores without aircraft since.
+The [second part of bug 1010](../bugs/1010-saturated-cores-stop-commands.md#more-aircraft-were-suspended-than-needed-narrowed) has changed the steps and the resumption.
 
 ## What stands in the way
 
