@@ -21,3 +21,5 @@ A withdrawn request goes to no leader that was elected later, is not repeated, a
 **Tests.** `test_request_that_is_abandoned_at_a_follower_is_not_stored`, the two of `replication/service/tests.rs`, and `withdrawn_request_goes_to_no_later_leader`. The wait for another gateway has no test.
 
 **Why the limit stays.** The leader can't tell a paused follower from a slow one. It would have to ask the follower before it stores each held request, and the client can still leave during that round trip. `issued_at_ms` closes the case, since a later fuel cut then supersedes the restart.
+
+Since the fix of [bug 1521](1521-held-restart-undoes-a-later-fuel-cut.md), a later fuel cut also supersedes an undated restart that the leader holds. `test_request_that_is_abandoned_at_a_paused_follower_is_not_stored` is the expected failure.

@@ -11,3 +11,5 @@
 **Cost.** A client that matches `not sent` learns of a refusal only once the aircraft is reachable.
 
 **Test.** `refusal_is_reported_as_not_sent_only_once_its_device_has_stored_it`. The independent check accepts either reason for `P5.refusal`.
+
+The state with that reason is `unknown`. `test_cancelled_command_that_the_aircraft_never_saw_stays_cancelled_after_a_restore` is the expected failure.

@@ -23,3 +23,5 @@ With real processes on a heavily loaded machine, one run each, 20 aircraft that 
 **Regression.** The window took jitter for a queue: [bug 912](912-jitter-starves-the-status-relay.md).
 
 **Tests.** `statuses_build_no_queue_on_a_narrow_link`, and `wide_link_carries_every_status`.
+
+`test_replicas_keep_their_leader_while_the_log_exceeds_their_link` is the expected failure for the limit.

@@ -19,3 +19,5 @@ Marking those commands as answered is not enough: 64 new executions would then e
 **Test.** `fuel_cut_does_not_wait_for_inherited_commands_that_were_closed_long_ago`, which failed before the fix.
 
 The change passed the model check, the seeds 9200000 to 9204999 and the fixed seeds.
+
+`inherited_backlog_blocks_no_number_of_new_commands` is the expected failure for the limit. A fix would journal each closure, which changes the stored rows; that was not tried.

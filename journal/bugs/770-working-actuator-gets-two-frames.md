@@ -13,3 +13,6 @@ of which the release takes 2. That case gives the campaigns' symptom under virtu
 **Cost.** None. What stays: ahead of a fuel cut and behind a stall, a command that is slower than its turn looks like one of a dead actuator, and is lost.
 
 **Test.** `p2_slow_actuator_gets_its_execution_window_behind_the_setpoints_of_a_surface_with_one_lane_left`. The campaigns were not repeated.
+
+**Why that stays.** Until its turn ends, a slow actuator can't be told from one that answers and executes nothing. A whole execution window for each would add 0.16 s for each command to the fuel cut's wait.
+`p2_slow_actuator_loses_no_command_between_a_stall_and_a_fuel_cut` is the expected failure.

@@ -15,3 +15,5 @@ With the same trigger, both replicas' times were right and every fuel cut execut
 
 **Why that cost stays.** Two clocks that disagree don't show which is right. Trusting either brings bug 1042 back, and a wider agreement extends each `ttl_ms` by as much.
 A fix would need a third source, such as the clock offset that the journal last stored for the aircraft's frames.
+
+`two_replicas_that_differ_by_200_ms_have_a_common_time` is the expected failure.

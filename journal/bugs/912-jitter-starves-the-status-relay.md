@@ -13,3 +13,5 @@ An independent test found this regression of bug 1032's fix: with 28 aircraft an
 **Open.** After a change to a round trip of 300 ms with 1% loss each way, a follower of 28 aircraft answered the first two or three requests with 503, and the rest with 200 (two runs). Without the window, all got 200.
 
 **Test.** `wide_link_with_jitter_carries_every_status`: 400 aircraft get a status every 395 ms, against none in 20 s without the fix.
+
+`long_link_with_loss_towards_the_follower_keeps_every_status_current` is the expected failure.

@@ -11,3 +11,6 @@
 **Cost.** What stays: a step that is smaller than the command's age is not visible, and can extend its time to live by that step.
 
 **Test.** `inherited_command_is_given_up_if_the_frames_have_gone_back_since_its_acceptance`.
+
+**Why that stays.** The new leader has no clock that ran at the acceptance and is known not to have stepped. Each replica could note on its monotonic clock when it applied the row, which helps unless it has restarted; that was not tried.
+`small_step_of_the_frames_extends_no_inherited_command` is the expected failure.

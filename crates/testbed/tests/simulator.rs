@@ -279,3 +279,29 @@ fn p1_setpoint_s_output_reaches_the_physics_before_the_next_samples() {
     let trace = Trace::record_flight(&[ONE_AIRCRAFT, placement, UPLINKS, &fault].concat());
     assert!(trace.list_outputs() == trace.compute_reference_outputs(), "the outputs differ");
 }
+
+/// Returns whether a fuel cut and the `setpoint_count` setpoints ahead of it execute, on a link with a round trip of 0.6 s.
+fn is_burst_executed(rate_kbit_s: u32, setpoint_count: u32) -> bool {
+    let mut text =
+        format!("aircraft = 1\nduration_s = 40\n[ground_link]\ndelay_ms = 300\nrate_kbit_s = {rate_kbit_s}\n");
+    for index in 0..=setpoint_count {
+        let action = if index < setpoint_count { "\"set-heading\"\nvalue = 10" } else { "\"cut-fuel-valve\"" };
+        text += &format!("[[command]]\nat_s = {}\naircraft = 0\naction = {action}\n", 20.0 + 0.005 * f64::from(index));
+    }
+    create_simulation(&text, create_reference_law()).check_fleet().commands.counts.executed
+        == u64::from(setpoint_count) + 1
+}
+
+#[test]
+#[should_panic(expected = "bug 935: a burst on a narrow link expires")]
+fn burst_executes_on_a_narrow_link() {
+    assert!(is_burst_executed(1000, 8), "the burst expires on a wide link");
+    assert!(is_burst_executed(22, 8), "bug 935: a burst on a narrow link expires");
+}
+
+#[test]
+#[should_panic(expected = "bug 691: a single command expires")]
+fn command_executes_below_the_idle_rate_of_the_link() {
+    assert!(is_burst_executed(22, 0), "the command expires at the supported rate");
+    assert!(is_burst_executed(8, 0), "bug 691: a single command expires");
+}

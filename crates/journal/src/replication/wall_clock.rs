@@ -193,6 +193,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bug 911: neither replica has a common time")]
+    fn two_replicas_that_differ_by_200_ms_have_a_common_time() {
+        let medians = exchange_readings(&mut Default::default(), [5000, 5200]);
+        assert_ne!(medians, [None; 2], "bug 911: neither replica has a common time");
+    }
+
+    #[test]
     fn delay_or_a_single_peer_moves_no_clock() {
         assert_eq!([200, 3000].map(|delay_ms| find_common_time_ms(&[5000; 3], 0, delay_ms)), [5000; 2]);
         assert_eq!(find_common_time_ms(&[5000, 90_000], 0, 0), 5000);

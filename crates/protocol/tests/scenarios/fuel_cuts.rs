@@ -479,3 +479,33 @@ fn p3_cancelled_command_between_those_of_a_dead_actuator_adds_no_wait() {
         Case { faults, actions, cancelled_index: Some(1), gap_frames, ..Case::default() }.check_wait();
     }
 }
+
+/// Each delivery takes three of the five frames in which its command may execute.
+#[test]
+#[should_panic(expected = "bug 770: a command of a working actuator is lost")]
+fn p2_slow_actuator_loses_no_command_between_a_stall_and_a_fuel_cut() {
+    for is_cargo_dead in [false, true] {
+        let mut aircraft = start_aircraft(0);
+        if is_cargo_dead {
+            aircraft.kill_process(Process::CARGO);
+        }
+        aircraft.rewrite_packets(|packet| {
+            packet.delay_ns += i64::from(matches!(packet.message, Message::CommandDelivery(_))) * 3 * FRAME_NS;
+        });
+        let actions = [&[RELEASE_CARGO][..], &[RESTART_ENGINE; 8]].concat();
+        submit_actions(&mut aircraft, &actions);
+        aircraft.submit_command("cut", CUT_FUEL_VALVE, None, 10_000);
+        aircraft.wait_for_state("cut", CommandState::Executed, 500);
+        let is_complete = aircraft.history.list_executed_ids().len() == actions.len() + usize::from(!is_cargo_dead);
+        assert!(is_complete || is_cargo_dead, "a command is lost without a stall");
+        assert!(is_complete, "bug 770: a command of a working actuator is lost");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 936: the fuel cut has waited for")]
+fn p3_setpoints_of_a_working_surface_keep_a_fuel_cut_within_its_bound() {
+    let actions = [&[RELEASE_CARGO][..], &[SET_HEADING; 62]].concat();
+    let wait_frames = Case { faults: list_kills(&[RELEASE_CARGO]), actions, ..Case::default() }.measure_wait_frames();
+    assert!(wait_frames <= MAX_WAIT_FRAMES, "bug 936: the fuel cut has waited for {wait_frames} frames");
+}

@@ -425,3 +425,52 @@ fn fuel_cut_does_not_wait_for_inherited_commands_that_were_closed_long_ago() {
     assert!(gateway.get_signed("cut").is_some(), "the closures of all commands don't release the cut");
     assert!(is_signed, "the fuel cut waits for the inherited backlog");
 }
+
+/// The command is 6 s old, and the frames have gone back by 2 s.
+#[test]
+#[should_panic(expected = "bug 931: the command is valid after its ttl_ms")]
+fn small_step_of_the_frames_extends_no_inherited_command() {
+    let mut gateway = TestGateway::with_complete_journal();
+    let submission = gateway.create_submission("drop", RELEASE_CARGO);
+    gateway.submit_command(Submission { received_at_ms: submission.received_at_ms - 6000, ..submission });
+    let row = gateway.journal["drop"].clone();
+    let last_frame = row.deadline_frame.unwrap();
+    assert!(last_frame <= FRAME + 200);
+    let deadline_frame = Some(last_frame + 100);
+    let open = vec![CommandRecord { deadline_frame, signed: None, mark: None, state: CommandState::Queued, ..row }];
+    let mut successor = TestGateway::new(complete_journal(JournalSummary { open, ..Default::default() }));
+    successor.run_frames(300);
+    let expiry = successor.get_signed("drop").map(|command| command.expiry);
+    assert!(expiry <= Some(last_frame), "bug 931: the command is valid after its ttl_ms");
+}
+
+/// The earlier boot had every closure. The device answers for the last 64 again, and executes each new command.
+#[test]
+#[should_panic(expected = "bug 1262: a new command waits for the inherited backlog")]
+fn inherited_backlog_blocks_no_number_of_new_commands() {
+    let answer_command = |gateway: &mut TestGateway, id: &str, outcome| {
+        let entry = create_entry(gateway.get_signed(id).unwrap(), Some(outcome));
+        gateway.receive_message(Process::FUEL, &Message::Entry(entry));
+        gateway.poll_uplink();
+    };
+    let mut earlier = TestGateway::with_complete_journal();
+    earlier.logs.clear();
+    let ids = Vec::from_iter((0..200).map(|index| format!("{index:03}")));
+    for id in &ids {
+        earlier.submit_action(id, CUT_FUEL_VALVE);
+        earlier.uplink.cancel_command(&id.parse().unwrap(), None);
+        answer_command(&mut earlier, id, Outcome::Closed);
+    }
+    let open = Vec::from_iter(earlier.journal.values().cloned());
+    let mut gateway = TestGateway::new(complete_journal(JournalSummary { open, ..Default::default() }));
+    gateway.wait_until(|gateway| gateway.uplink.queue.is_empty()).unwrap();
+    ids[ids.len() - MAX_OPEN_COMMANDS..].iter().for_each(|id| answer_command(&mut gateway, id, Outcome::Closed));
+    for index in 0..=MAX_OPEN_COMMANDS {
+        let id = format!("new-{index}");
+        gateway.submit_action(&id, CUT_FUEL_VALVE);
+        let is_signed = gateway.get_signed(&id).is_some();
+        assert!(is_signed || index == MAX_OPEN_COMMANDS, "{id} is not signed");
+        assert!(is_signed, "bug 1262: a new command waits for the inherited backlog");
+        answer_command(&mut gateway, &id, create_execution(FRAME));
+    }
+}

@@ -24,6 +24,18 @@ fn measure_jittered_relay_ms(
     round_trip_ms: i64,
     jitter_ms: i64,
 ) -> (i64, i64) {
+    measure_lossy_relay_ms(seed, aircraft_count, rate_kbit_s, (round_trip_ms, jitter_ms), 0.0)
+}
+
+/// Like [`measure_jittered_relay_ms`]. In `loss_ratio` of the steps, the connection to the follower waits a round trip for a
+/// retransmission.
+fn measure_lossy_relay_ms(
+    seed: u64,
+    aircraft_count: u32,
+    rate_kbit_s: i64,
+    (round_trip_ms, jitter_ms): (i64, i64),
+    loss_ratio: f64,
+) -> (i64, i64) {
     let mut simulation = start_distant_group(seed, round_trip_ms);
     let ([leader, follower, _], mut relay) = (simulation.find_roles(), StatusRelay::default());
     let timed = TimedStatus { aircraft: 0, status: create_healthy_status(), time_ns: 0 };
@@ -33,6 +45,10 @@ fn measure_jittered_relay_ms(
         if jitter_ms > 0 {
             simulation.latency_ns =
                 (round_trip_ms / 2 + simulation.random.random_range(0..=jitter_ms)) * MILLISECOND_NS;
+        }
+        if loss_ratio > 0.0 && simulation.random.random_bool(loss_ratio) {
+            let busy_until_ns = &mut simulation.busy_until_ns[leader][follower];
+            *busy_until_ns = (simulation.now_ns + round_trip_ms * MILLISECOND_NS).max(*busy_until_ns);
         }
         simulation.run_step();
         let (now_ns, step_count) = (simulation.now_ns, REFRESH_INTERVAL_NS / STEP_NS);
@@ -83,4 +99,13 @@ fn wide_link_with_jitter_carries_every_status() {
         let (_, interval_ms) = measure_jittered_relay_ms(1, 400, 1_000_000, round_trip_ms, jitter_ms);
         assert!(interval_ms <= 800, "round trip {round_trip_ms} ms, jitter {jitter_ms} ms: interval {interval_ms} ms");
     }
+}
+
+/// A follower answers 503 for a status that is older than 2 s.
+#[test]
+#[should_panic(expected = "bug 912: a follower lacks a status for")]
+fn long_link_with_loss_towards_the_follower_keeps_every_status_current() {
+    let [lossless_ms, lossy_ms] = [0.0, 0.01].map(|ratio| measure_lossy_relay_ms(1, 28, 1_000_000, (300, 0), ratio).1);
+    assert!(lossless_ms < 2000, "{lossless_ms} ms between two statuses without loss");
+    assert!(lossy_ms < 2000, "bug 912: a follower lacks a status for {lossy_ms} ms");
 }
