@@ -1,4 +1,4 @@
-# A long batch at a follower deposes the leader (open)
+# A long batch at a follower deposes the leader
 
 **Found by.** An independent test of the fix of [bug 1261](1261-rejections-delay-fuel-cut-of-a-batch.md), which caused it.
 
@@ -9,4 +9,8 @@ The earlier build kept its leader and took at most 0.7 s for them, but the batch
 
 **Cause.** `submit_queue` in `crates/gateway/src/http/batch.rs` copies up to 256 rejected IDs of the first sequence into each request of the next. With IDs of 40 bytes that is one message of 5 MB, which precedes the follower's other traffic to the leader.
 
-**Test.** `system-tests/commands/test_long_batches.py`.
+**Fix.** A sequence names each failed request of the earlier ones once, and ends after 64 KiB of commands, which also bounds a batch of tables.
+
+**Rejected.** Only the bound on bytes: a sequence would then have six commands, and the fuel cut would wait for a round trip after each.
+
+**Test.** `system-tests/commands/test_long_batches.py`, which failed before the fix.

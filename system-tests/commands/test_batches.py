@@ -111,3 +111,16 @@ def test_rejected_commands_do_not_expire_the_fuel_cut_of_their_batch(start_fleet
         positions = [result["command"]["position"] for result in reply.body["results"][::2]]
         assert positions == sorted(positions)
         assert leader.api.wait_for_final_state("cut", 15)["state"] == "executed"
+
+
+def test_fuel_cut_overtakes_a_restart_of_an_earlier_sequence(start_fleet: CreateFleet) -> None:
+    """Bug 1621. The leader gets at most 512 commands at a time."""
+    fleet = start_fleet(Topology())
+    headings = [{"aircraft": 0, "id": f"turn-{index}", "action": "set-heading", "value": 361} for index in range(600)]
+    restarts = create_restarts(65)
+    with fleet.get_process("actuator:engine").pause():
+        statuses = [result["status"] for result in submit_batch(fleet, [*restarts, *headings, CUT])]
+        assert statuses == [200] * 64 + [429] + [400] * 600 + [200]
+        assert fleet.api.wait_for_final_state("cut", 15)["state"] == "executed"
+    assert submit_batch(fleet, restarts[64:])[0]["status"] == 200
+    assert fleet.api.wait_for_final_state("64", 15)["state"] == "refused"

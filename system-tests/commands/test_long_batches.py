@@ -8,9 +8,9 @@ from launcher import CreateFleet, Topology, repeat_in_background, require_setup
 from launcher.network import delay_packets
 
 
-@pytest.mark.parametrize("setpoint_count", [511, pytest.param(1023, marks=pytest.mark.open_bug(1621))])
+@pytest.mark.parametrize("setpoint_count", [511, 1023])
 def test_long_batch_at_a_follower_delays_no_other_fuel_cut(start_fleet: CreateFleet, setpoint_count: int) -> None:
-    """The second sequence of 512 commands names 256 rejected IDs in each, which is 5 MB on a link of 10 Mbit/s."""
+    """Bug 1621. With 256 rejected IDs in each command, the second sequence would be 5 MB on a link of 10 Mbit/s."""
     fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=3, replica_count=3, is_routed=True))
     leader, followers = fleet.get_replica_roles()
     api, results = followers[0].api, []

@@ -1,13 +1,13 @@
 //! What any replica can ask of the leader, and the leader's replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gerrow_api::{ApiError, Command, CommandKeys};
 use gerrow_law::{SettingValues, TableContent};
 use gerrow_mavlink::{LeaderRequest, LeaderResponse};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Process};
-use gerrow_uplink::JournalId;
+use gerrow_uplink::{JournalId, is_replacement};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::journal::ValueEdit;
@@ -78,6 +78,8 @@ pub struct Successors {
     pub is_repeated: bool,
     /// The time since the batch's arrival, from which its holds count.
     pub age: Duration,
+    /// Those of the batch's earlier sequences.
+    pub failed_requests: FailedRequests,
 }
 
 /// How many [`BatchOrder::overtaken_ids`] a request has at most, and the journal keeps for each aircraft and action.
@@ -107,32 +109,48 @@ impl SubmitRequest {
     }
 }
 
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+struct FailedRequest {
+    id: CommandId,
+    action: CommandAction,
+    issued_at_ms: Option<u64>,
+}
+
 /// One aircraft's requests that got 429 or 503, by their index in the batch.
-#[derive(Clone, Default)]
-pub struct FailedRequests(BTreeMap<usize, SubmitRequest>);
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+pub struct FailedRequests(BTreeMap<usize, FailedRequest>);
 
 impl FailedRequests {
     /// Yields the earlier ones that `request`, at `index`, replaces.
-    fn iter_overtaken(&self, index: usize, request: &SubmitRequest) -> impl Iterator<Item = (&usize, &SubmitRequest)> {
-        let (action, issued_at_ms) = (request.spec.action, request.issued_at_ms);
-        self.0.range(..index).filter(move |(_, earlier)| earlier.is_replaced_by(action, issued_at_ms))
+    fn iter_overtaken(&self, index: usize, request: &SubmitRequest) -> impl Iterator<Item = (&usize, &FailedRequest)> {
+        let later = (request.spec.action, request.issued_at_ms);
+        self.0
+            .range(..index)
+            .filter(move |(_, earlier)| is_replaced_in_batch((earlier.action, earlier.issued_at_ms), later))
     }
 
     pub fn list_overtaken_ids(&self, index: usize, request: &SubmitRequest) -> Vec<CommandId> {
-        self.iter_overtaken(index, request)
-            .take(MAX_OVERTAKEN_IDS - request.batch_order.overtaken_ids.len())
-            .map(|(_, earlier)| earlier.spec.id.clone())
-            .collect()
+        self.iter_overtaken(index, request).take(MAX_OVERTAKEN_IDS).map(|(_, earlier)| earlier.id.clone()).collect()
     }
 
-    pub fn add_overtaken_ids(&self, index: usize, request: &mut SubmitRequest) {
-        let ids = self.list_overtaken_ids(index, request);
-        request.batch_order.overtaken_ids.extend(ids);
+    /// Returns those that [`Self::list_overtaken_ids`] names for any of `requests`, which follow all of them.
+    pub fn select_overtaken<'a>(&self, requests: impl Iterator<Item = &'a SubmitRequest>) -> Self {
+        let overtaken = requests.flat_map(|request| self.iter_overtaken(usize::MAX, request).take(MAX_OVERTAKEN_IDS));
+        let indexes = BTreeSet::from_iter(overtaken.map(|(&index, _)| index));
+        Self(indexes.into_iter().map(|index| (index, self.0[&index].clone())).collect())
+    }
+
+    /// Returns an index after all of them.
+    pub fn get_end_index(&self) -> usize {
+        self.0.last_key_value().map_or(0, |(index, _)| index + 1)
     }
 
     pub fn observe_status(&mut self, index: usize, request: SubmitRequest, status: u16) {
         match status {
-            429 | 503 => _ = self.0.insert(index, request),
+            429 | 503 => {
+                let CommandSpec { id, action, .. } = request.spec;
+                self.0.insert(index, FailedRequest { id, action, issued_at_ms: request.issued_at_ms });
+            }
             // It has stored their IDs, now or in an earlier attempt. A fuel cut may instead be an unrelated retry.
             200 if request.spec.action.is_repeatable() => {
                 for overtaken_index in Vec::from_iter(self.iter_overtaken(index, &request).map(|(&index, _)| index)) {
@@ -142,6 +160,13 @@ impl FailedRequests {
             _ => {}
         }
     }
+}
+
+/// Each argument is a command's action and issue time. The uplink orders setpoints of different issue times by itself, and
+/// undated ones may be unrelated.
+pub(crate) fn is_replaced_in_batch(earlier: (CommandAction, Option<u64>), later: (CommandAction, Option<u64>)) -> bool {
+    let is_same_issue = later.1.is_some() && later.1 == earlier.1;
+    later.0.supersedes(earlier.0) || is_same_issue && is_replacement(later.0, earlier.0)
 }
 
 /// What only the leader can do. The caller has checked the operator's rights.

@@ -31,11 +31,17 @@ pub struct Sequence<R> {
     requests: Vec<SubmitRequest>,
     started_count: usize,
     failed_requests: FailedRequests,
+    /// The index that the first request has in `failed_requests`.
+    first_index: usize,
     /// By the index in `requests`.
     results: BTreeMap<usize, Result<Reply, ApiError>>,
 }
 
 impl<R> Sequence<R> {
+    fn observe_status(&mut self, index: usize, status: u16) {
+        self.failed_requests.observe_status(self.first_index + index, self.requests[index].clone(), status);
+    }
+
     fn insert_result(&mut self, index: usize, result: Result<Reply, ApiError>) {
         let result = result.map_err(|error| match error {
             // A limit applies before the journal is searched for what an earlier leader has stored.
@@ -43,7 +49,7 @@ impl<R> Sequence<R> {
             error => error,
         });
         if let Err(error) = &result {
-            self.failed_requests.observe_status(index, self.requests[index].clone(), error.get_status());
+            self.observe_status(index, error.get_status());
         }
         self.results.insert(index, result);
     }
@@ -58,10 +64,9 @@ impl<R: Requester> Leader<R> {
         &mut self,
         context: &Context<impl UplinkNode>,
         first: SubmitRequest,
-        Successors { requests, is_repeated, age }: Successors,
+        Successors { requests, is_repeated, age, failed_requests }: Successors,
         requester: R,
     ) {
-        let (failed_requests, results) = Default::default();
         let (requests, now_ns) = (Vec::from_iter([first].into_iter().chain(requests)), context.now.monotonic_ns);
         let arrival_ns = now_ns - age.as_nanos() as i64;
         let mut sequence = Sequence {
@@ -71,8 +76,9 @@ impl<R: Requester> Leader<R> {
             is_repeated,
             requests,
             started_count: 0,
+            first_index: failed_requests.get_end_index(),
             failed_requests,
-            results,
+            results: BTreeMap::new(),
         };
         if is_repeated {
             // P3: an earlier leader has rejected each absent command ahead of a stored one, which it must not follow now.
@@ -138,7 +144,7 @@ impl<R: Requester> Leader<R> {
         if index + 1 == sequence.started_count {
             if is_stored {
                 sequence.hold_extension_ns = (now_ns - sequence.arrival_ns).min(MAX_HOLD_EXTENSION_NS);
-                sequence.failed_requests.observe_status(index, sequence.requests[index].clone(), 200);
+                sequence.observe_status(index, 200);
             }
             self.start_next_request(key, now_ns);
         }
@@ -157,7 +163,8 @@ impl<R: Requester> Leader<R> {
             if sequence.results.contains_key(&index) {
                 continue;
             }
-            sequence.failed_requests.add_overtaken_ids(index, &mut submission);
+            submission.batch_order.overtaken_ids =
+                sequence.failed_requests.list_overtaken_ids(sequence.first_index + index, &submission);
             let recipient = Recipient::Sequence { key, index };
             let mut request = Request::new(Operation::Submit(submission), recipient, sequence.arrival_ns);
             request.attempt.extend_hold(sequence.hold_extension_ns);

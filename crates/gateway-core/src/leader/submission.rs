@@ -16,7 +16,7 @@ use super::console_order::TabOrder;
 use super::requests::{Progress, describe_overload};
 use super::{Context, Leader, Requester, UplinkNode};
 use crate::journal::Change;
-use crate::operation::{Interface, SlotPolicy, SubmitRequest};
+use crate::operation::{Interface, SlotPolicy, SubmitRequest, is_replaced_in_batch};
 use crate::setpoints::check_range;
 use crate::status::get_setpoints;
 
@@ -44,11 +44,9 @@ impl SubmitRequest {
         })
     }
 
-    /// Returns whether a later command of its batch, with `action` and `issued_at_ms`, replaces it. The uplink orders
-    /// setpoints of different issue times by itself, and undated ones may be unrelated.
+    /// Returns whether a later command of its batch, with `action` and `issued_at_ms`, replaces it.
     pub fn is_replaced_by(&self, action: CommandAction, issued_at_ms: Option<u64>) -> bool {
-        let is_same_issue = issued_at_ms.is_some() && issued_at_ms == self.issued_at_ms;
-        action.supersedes(self.spec.action) || is_same_issue && is_replacement(action, self.spec.action)
+        is_replaced_in_batch((self.spec.action, self.issued_at_ms), (action, issued_at_ms))
     }
 
     /// A time in the future would extend the time to live.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use gerrow_api::{ApiError, Command};
-use gerrow_gateway_core::operation::{Operation, Reply, SubmitRequest, Successors, Target};
+use gerrow_gateway_core::operation::{FailedRequests, Operation, Reply, SubmitRequest, Successors, Target};
 use gerrow_journal::inbox::Withdrawal;
 use gerrow_journal::read_unix_time_ms;
 use gerrow_record::{CommandId, CommandState, Process};
@@ -50,6 +50,7 @@ impl Gateway {
     pub(crate) async fn submit_sequence(
         &self,
         requests: Vec<SubmitRequest>,
+        failed_requests: FailedRequests,
         operator: &Operator,
         arrival_time: Instant,
         withdrawal: &Withdrawal,
@@ -62,7 +63,12 @@ impl Gateway {
                 |request| SubmitRequest { received_at_ms, operator: operator.name.clone(), ..request };
             let mut requests = Vec::from_iter(requests.into_iter().map(complete_request));
             let first = requests.remove(0);
-            let successors = Some(Box::new(Successors { requests, is_repeated: false, age: arrival_time.elapsed() }));
+            let successors = Some(Box::new(Successors {
+                requests,
+                is_repeated: false,
+                age: arrival_time.elapsed(),
+                failed_requests,
+            }));
             let operation = Operation::Submit(SubmitRequest { successors, ..first });
             self.0.group.call_leader_for_client(operation, withdrawal).await
         };

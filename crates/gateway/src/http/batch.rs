@@ -25,8 +25,10 @@ use crate::Gateway;
 use crate::operators::{Operator, Rights};
 
 pub const PATH: &str = "/v1/commands";
-/// Bounds the size of a message between replicas, and the work that it causes at once.
+/// Bounds the work that one message causes at once.
 const MAX_SEQUENCE_LENGTH: usize = 512;
+/// A sequence ends with the request that exceeds this, since Raft's heartbeats wait behind its message.
+const MAX_SEQUENCE_BYTES: usize = 64 << 10;
 /// How long after a batch's arrival its commands may be held, if a protective command of their aircraft follows them.
 const MAX_PROTECTIVE_DELAY: Duration = Duration::from_millis(500);
 
@@ -125,6 +127,17 @@ fn link_successors(queue: &mut VecDeque<(usize, SubmitRequest)>) {
     }
 }
 
+/// Returns how many requests at the front of `queue` go to the leader together.
+fn compute_sequence_length(queue: &VecDeque<(usize, SubmitRequest)>) -> usize {
+    let mut byte_count = 0;
+    let has_room = |(_, request): &&(usize, SubmitRequest)| {
+        let request_bytes = postcard::to_stdvec(request).expect("its lengths are known").len();
+        byte_count += request_bytes;
+        byte_count - request_bytes < MAX_SEQUENCE_BYTES
+    };
+    queue.iter().take(MAX_SEQUENCE_LENGTH).take_while(has_room).count()
+}
+
 /// Submits one aircraft's commands, each with its index in the batch. They go in sequences, which the leader orders.
 async fn submit_queue(
     gateway: Gateway,
@@ -137,16 +150,15 @@ async fn submit_queue(
     let mut failed_requests = FailedRequests::default();
     link_successors(&mut queue);
     while !queue.is_empty() {
-        let sequence = Vec::from_iter(queue.drain(..MAX_SEQUENCE_LENGTH.min(queue.len())));
-        let mut requests = Vec::from_iter(sequence.iter().map(|(index, request)| {
-            let mut request = request.clone();
-            failed_requests.add_overtaken_ids(*index, &mut request);
-            request
-        }));
+        let sequence = Vec::from_iter(queue.drain(..compute_sequence_length(&queue)));
+        let mut requests = Vec::from_iter(sequence.iter().map(|(_, request)| request.clone()));
+        // A leader of an earlier build reads only the first request.
+        requests[0].batch_order.overtaken_ids = failed_requests.list_overtaken_ids(sequence[0].0, &requests[0]);
         let results = if is_single {
             vec![gateway.submit_request(requests.remove(0), &operator, arrival_time, &withdrawal).await]
         } else {
-            gateway.submit_sequence(requests, &operator, arrival_time, &withdrawal).await
+            let overtaken = failed_requests.select_overtaken(requests.iter());
+            gateway.submit_sequence(requests, overtaken, &operator, arrival_time, &withdrawal).await
         };
         let mut unsubmitted = Vec::new();
         for ((index, request), submitted) in sequence.into_iter().zip(results) {

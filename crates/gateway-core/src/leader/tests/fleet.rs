@@ -193,7 +193,12 @@ impl TestFleet {
 
     pub fn submit_sequence(&mut self, mut requests: Vec<SubmitRequest>, is_repeated: bool) -> Call {
         let first = requests.remove(0);
-        let successors = Some(Box::new(Successors { requests, is_repeated, age: Default::default() }));
+        let successors = Some(Box::new(Successors {
+            requests,
+            is_repeated,
+            age: Default::default(),
+            failed_requests: Default::default(),
+        }));
         self.send_request(Operation::Submit(SubmitRequest { successors, ..first }))
     }
 
