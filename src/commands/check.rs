@@ -79,12 +79,21 @@ pub fn find_recorded_aircraft(record: &Record, name: &AircraftName) -> anyhow::R
     let aircraft = match name {
         AircraftName::Number(number) => *number,
         AircraftName::TailNumber(tail_number) => {
-            let mut numbers =
-                record.iter_manifests().filter_map(|manifest| manifest.tail_numbers.find_aircraft(tail_number));
+            let mut numbers = record.list_tail_number_holders(tail_number).into_iter();
             let first = numbers.next().with_context(|| format!("the record has no tail number {name}"))?;
-            if let Some(other) = numbers.find(|&other| other != first) {
+            if let Some(other) = numbers.next() {
                 anyhow::bail!(
                     "the record gives {name} to aircraft {first} and {other}; name the aircraft by its number"
+                );
+            }
+            // Only a gateway's hosts learn of `gerrow apply`, and any one replica may have been down at the time.
+            let manifest = record.get_manifest();
+            let base_aircraft = first.min(manifest.aircraft_count.saturating_sub(1));
+            let replicas = manifest.gateway_hosts.get(base_aircraft as usize).cloned().unwrap_or_default();
+            if let Some(host) = record.iter_missing_hosts().find(|host| replicas.contains(host)) {
+                anyhow::bail!(
+                    "no DIR has the record of host {host}, whose gateway may have passed {name} from aircraft {first} \
+                     to another; add that directory, or name the aircraft by its number"
                 );
             }
             first

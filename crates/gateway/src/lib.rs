@@ -16,6 +16,7 @@ mod http;
 mod mavlink;
 mod metrics;
 pub mod operators;
+mod tail_numbers;
 mod telemetry;
 
 use std::net::SocketAddr;
@@ -138,6 +139,7 @@ pub fn run_gateway<N: UplinkNode + Send>(
     http::start_server(config.listen_address, gateway.clone(), authenticator)?;
 
     tokio::spawn(telemetry::store_telemetry(gateway.clone(), directory.clone()));
+    tokio::spawn(tail_numbers::publish_tail_numbers(gateway.clone()));
 
     let records_client_events = config.record_client_events;
     let recorder = Recorder { write_event: &mut record_event, ring: config.recorder_ring, records_client_events };

@@ -44,7 +44,7 @@ pub use process::{Process, Role, UnknownProcess};
 pub use process_set::ProcessSet;
 pub use reader::{AircraftReader, ClockId, Record, RecordedEvent};
 pub use rejection::RejectionCause;
-pub use tail_number::{AircraftName, InvalidTailNumber, TailNumber, TailNumbers};
+pub use tail_number::{AircraftName, InvalidTailNumber, TailNumber, TailNumberHistory, TailNumbers};
 pub use topology::{InvalidLaneCount, Topology};
 pub use volume::Volume;
 pub use writer::{DEFAULT_MAX_RECORD_BYTES, RecordWriter};

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{archive_record, is_move_incomplete, list_earlier_records, list_record_entries};
 use crate::layout::{SeriesDirectory, list_recorded_aircraft};
-use crate::{FORMAT_VERSION, Process, Record, RecordError, TailNumbers, Topology, get_record_directory};
+use crate::{
+    FORMAT_VERSION, Process, Record, RecordError, TailNumberHistory, TailNumbers, Topology, get_record_directory,
+};
 
 /// Two copies, because no segment can be checked without one.
 const FILE_NAMES: [&str; 2] = ["manifest.json", "manifest.copy.json"];
@@ -112,6 +114,9 @@ pub struct Manifest {
     /// As in the host's fleet file at its latest start.
     #[serde(default, skip_serializing_if = "TailNumbers::is_empty")]
     pub tail_numbers: TailNumbers,
+    /// Those of the host's earlier fleet files, and those that the journal of a gateway on this host has or had.
+    #[serde(default, skip_serializing_if = "TailNumberHistory::is_empty")]
+    pub tail_number_history: TailNumberHistory,
 }
 
 const MAX_RESTART_TIME_COUNT: usize = 64;
@@ -123,6 +128,7 @@ impl Manifest {
             version: FORMAT_VERSION,
             kind,
             tail_numbers: TailNumbers::default(),
+            tail_number_history: TailNumberHistory::default(),
             law,
             aircraft_count,
             host_index: 0,
@@ -232,6 +238,8 @@ impl Manifest {
                         let times_ns = restart_ns.into_iter().chain(previous.restart_times_unix_ns);
                         self.restart_times_unix_ns = times_ns.take(MAX_RESTART_TIME_COUNT).collect();
                         self.has_predecessor = previous.has_predecessor;
+                        self.tail_number_history.0.extend(previous.tail_number_history.0);
+                        self.tail_number_history.insert_entries(&previous.tail_numbers);
                         return error.into_iter().filter_map(|error| keep_damaged_file(&error).transpose()).collect();
                     }
                 }

@@ -13,7 +13,9 @@ use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
 use crate::manifest::get_manifest_paths;
 use crate::segments::{Block, BlockReader};
 use crate::series::{SeriesPart, SeriesReader, open_blocks};
-use crate::{CommandId, Event, FaultPhase, FlightKind, Frame, GapCause, Manifest, Process, RecordError, TimedEvent};
+use crate::{
+    CommandId, Event, FaultPhase, FlightKind, Frame, GapCause, Manifest, Process, RecordError, TailNumber, TimedEvent,
+};
 
 /// The interval of one block, to which the start of a flight is known.
 const MAX_START_DELAY_NS: i64 = 1_000_000_000;
@@ -127,6 +129,17 @@ impl Record {
     /// Returns each host's latest manifest.
     pub fn iter_manifests(&self) -> impl Iterator<Item = &Manifest> {
         self.hosts.values().filter_map(|parts| Some(&parts.last()?.manifest))
+    }
+
+    /// Returns each aircraft that has or had `tail_number`, by any manifest.
+    pub fn list_tail_number_holders(&self, tail_number: &TailNumber) -> BTreeSet<u32> {
+        let mut holders = BTreeSet::new();
+        for Part { manifest, .. } in self.hosts.values().flatten() {
+            holders.extend(manifest.tail_numbers.find_aircraft(tail_number));
+            let entries = manifest.tail_number_history.0.iter().filter(|(_, other)| other == tail_number);
+            holders.extend(entries.map(|&(aircraft, _)| aircraft));
+        }
+        holders
     }
 
     /// Returns the size of the largest fleet in any part of the record, with the aircraft that were added in flight.

@@ -1,13 +1,15 @@
 //! The names by which users know aircraft. Stored commands and events have only an aircraft's number.
 
-use std::collections::BTreeMap;
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::str::FromStr;
+use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 
 const CHARACTER_COUNTS: RangeInclusive<usize> = 2..=16;
+const HISTORY_FILE_NAME: &str = "tail-numbers.json";
 
 #[derive(Debug, thiserror::Error)]
 pub enum InvalidTailNumber {
@@ -138,6 +140,31 @@ impl TailNumbers {
         let mut by_aircraft = self.by_aircraft.clone();
         by_aircraft.retain(|&aircraft, tail_number| is_selected(aircraft, tail_number));
         by_aircraft.try_into().expect("a subset has no duplicates")
+    }
+}
+
+/// Each pair of an aircraft and a tail number that it has or had.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailNumberHistory(pub BTreeSet<(u32, TailNumber)>);
+
+impl TailNumberHistory {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn insert_entries(&mut self, tail_numbers: &TailNumbers) {
+        self.0.extend(tail_numbers.by_aircraft.clone());
+    }
+
+    /// Replaces the file in a gateway's data directory atomically. It is not synced, since each start writes it again.
+    pub fn write_file(&self, directory: &Path) -> io::Result<()> {
+        let path = directory.join(HISTORY_FILE_NAME);
+        fs::write(path.with_extension("tmp"), serde_json::to_vec(self)?)?;
+        fs::rename(path.with_extension("tmp"), path)
+    }
+
+    pub fn read_file(directory: &Path) -> io::Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(directory.join(HISTORY_FILE_NAME))?)?)
     }
 }
 

@@ -2,16 +2,21 @@
 
 use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-use gerrow_record::{Manifest, RecordError, RecordWriter};
+use gerrow_record::{Manifest, RecordError, RecordWriter, TailNumberHistory};
 
+use super::config::{get_gateway_directory, list_gateway_indexes};
 use super::log::log_warning;
+
+const TAIL_NUMBER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct ManifestWriter {
     manifest: Manifest,
     directory: PathBuf,
     state: State,
     error: Option<RecordError>,
+    next_poll_time: Instant,
 }
 
 enum State {
@@ -25,7 +30,7 @@ enum State {
 
 impl ManifestWriter {
     pub fn new(manifest: Manifest, directory: PathBuf) -> Self {
-        Self { manifest, directory, state: State::NotStarted, error: None }
+        Self { manifest, directory, state: State::NotStarted, error: None, next_poll_time: Instant::now() }
     }
 
     /// Returns why the latest attempt failed, until one succeeds.
@@ -49,6 +54,10 @@ impl ManifestWriter {
                 self.error = thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload)).err();
                 if self.error.is_some() { State::Unwritten } else { State::Written }
             }
+            State::Written if self.next_poll_time <= Instant::now() => {
+                self.next_poll_time = Instant::now() + TAIL_NUMBER_POLL_INTERVAL;
+                if self.import_tail_numbers() { State::Unwritten } else { State::Written }
+            }
             state => state,
         };
     }
@@ -56,6 +65,7 @@ impl ManifestWriter {
     /// Calls [`RecordWriter::finish_record`], writes its result to the manifest, and returns it.
     pub fn finish_record(mut self, mut writer: RecordWriter, now_ns: i64) -> u64 {
         self.start_record(&mut writer);
+        self.import_tail_numbers();
         let recorded_aircraft = writer.list_aircraft();
         let dropped_block_count = writer.finish_record(now_ns);
         match self.state {
@@ -66,6 +76,17 @@ impl ManifestWriter {
         self.manifest.finish_record(&self.directory, &recorded_aircraft, dropped_block_count);
         self.manifest.write_file(&self.directory).unwrap_or_else(|error| log_warning(format_args!("warning: {error}")));
         dropped_block_count
+    }
+
+    /// Adds the tail numbers that this host's gateways have published, and returns whether any is new.
+    fn import_tail_numbers(&mut self) -> bool {
+        let entries = &mut self.manifest.tail_number_history.0;
+        let previous_count = entries.len();
+        for index in list_gateway_indexes(&self.directory).unwrap_or_default() {
+            let directory = get_gateway_directory(&self.directory, index);
+            entries.extend(TailNumberHistory::read_file(&directory).unwrap_or_default().0);
+        }
+        entries.len() > previous_count
     }
 
     fn start_record(&mut self, writer: &mut RecordWriter) {

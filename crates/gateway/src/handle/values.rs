@@ -17,6 +17,11 @@ fn decode_value<T: DeserializeOwned>(key: &str, json: &str) -> Result<T, ApiErro
 }
 
 impl Gateway {
+    /// Returns `None` with a key file that predates live changes.
+    pub(crate) fn get_inventory_key(&self) -> Option<&str> {
+        self.0.change_service.get().map(|service| service.inventory_key.as_str())
+    }
+
     /// Reflects every change that any replica has confirmed.
     pub async fn get_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, ApiError> {
         self.0.group.wait_until_current().await?;
