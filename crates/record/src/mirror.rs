@@ -31,11 +31,14 @@ fn get_size_bytes(path: &Path) -> u64 {
     fs::metadata(path).map_or(0, |metadata| metadata.len())
 }
 
-/// Appends what `target` lacks. A segment only grows.
+/// Appends what `target` lacks. A segment only grows. It writes at an offset, so that a killed supervisor's late write
+/// repeats the same bytes.
 fn copy_tail(source: &Path, target: &Path) -> io::Result<()> {
     let copied_bytes = get_size_bytes(target);
     if copied_bytes < get_size_bytes(source) {
-        let (mut source, mut target) = (File::open(source)?, File::options().append(true).create(true).open(target)?);
+        let mut source = File::open(source)?;
+        let mut target = File::options().write(true).create(true).truncate(false).open(target)?;
+        target.seek(SeekFrom::Start(copied_bytes))?;
         source.seek(SeekFrom::Start(copied_bytes))?;
         io::copy(&mut source, &mut target)?;
         target.sync_data()?;

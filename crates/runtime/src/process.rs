@@ -13,9 +13,9 @@ use rustix::thread::{
 
 use crate::system::prefault_executable;
 pub use crate::system::{
-    ChildExit, Executable, disable_wakeup_preemption, get_realtime_priority, ignore_sent_fault_signals,
-    read_cpu_time_ns, reap_child, replace_realtime_priority, restrict_name_lookup, set_realtime_priority,
-    spawn_with_fixed_layout, take_sent_fault_signals,
+    ChildExit, Executable, detach_descriptors, disable_wakeup_preemption, get_realtime_priority,
+    ignore_sent_fault_signals, read_cpu_time_ns, reap_child, replace_realtime_priority, restrict_name_lookup,
+    set_realtime_priority, spawn_with_fixed_layout, take_sent_fault_signals,
 };
 
 const MAX_REALTIME_PRIORITY: i32 = 99;

@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use gerrow_record::{IncidentScanner, RecordMirror};
+use gerrow_runtime::process::detach_descriptors;
 
 use super::log::log_warning;
 
@@ -23,6 +24,9 @@ impl Archiver {
     pub fn start_thread(mirror: RecordMirror, pass_count: Arc<AtomicU64>) -> io::Result<Self> {
         let (stop, stop_receiver) = channel();
         let copy_until_stop = move || {
+            // On a frozen archive this thread outlasts SIGKILL, and must not keep the next supervisor from its lock and ports.
+            // An older kernel refuses the call, and the archive works without it.
+            let _ = detach_descriptors();
             let (mut is_final, mut was_failing, mut is_compared) = (false, false, false);
             let mut scanner = IncidentScanner::default();
             let mut run_pass = |is_final| {

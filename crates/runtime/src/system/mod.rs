@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod datagrams;
+mod descriptors;
 mod executable;
 mod fault_signals;
 mod memory;
@@ -15,6 +16,7 @@ mod socket_drops;
 mod timers;
 
 pub use datagrams::{ReceiveBatch, enable_timestamps};
+pub use descriptors::detach_descriptors;
 pub use executable::{Executable, prefault_executable, spawn_with_fixed_layout};
 pub use fault_signals::{ignore_sent_fault_signals, take_sent_fault_signals};
 pub use memory::{prefetch_range, prefetch_value};
