@@ -48,7 +48,7 @@ So 10,000 of the 10,000 new seeds have run on 1a16431a. Later commits were not s
 | `cancellations` | 3 | 421,473 | 1,141,261 | no violation |
 
 These ran only at CI's small bounds: `lanes-lying-channel`, `lanes-lying-controller`, `quorums`, `lanes-restarts`, `lying-channel`, `lying-controller`, `outages`, `restarts`, `resubmission`, `lanes-two-certificates`.
-`lanes-recovery` misses the same goal on a build from before the release's last protocol changes. The cause was not analyzed (bug 802).
+`lanes-recovery` misses the same goal on a build from before the release's last protocol changes. [Bug 802](../bugs/802-lanes-recovery-misses-the-safe-state.md) has the cause.
 
 ## The abstract models
 

@@ -13,6 +13,8 @@ pub enum Goal {
     RecordRefused(Refusal),
     Reported(CommandState),
     MissedFrame,
+    /// The surface moved after exactly this many frames without an output.
+    MissedRun(u64),
     SafeState,
     Switchover,
     Exclusion,
@@ -41,6 +43,7 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
     let mut voters = BTreeMap::<(Frame, Digest), ProcessSet>::new();
     let mut applications = Vec::<(Frame, Digest, Digest)>::new();
     let mut executed_ids = HashSet::new();
+    let mut moved_frame = None;
     for item in log.iter_items() {
         let (process, event) = match item {
             LogItem::Event(TimedEvent { process, event, .. }) if !liars.contains(process) => (*process, event),
@@ -70,6 +73,10 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
                 goals.extend(has_sibling.then_some(Goal::AppliedRecordBypassed));
                 continue;
             }
+            Event::SurfaceMoved { frame, .. } => match moved_frame.replace(frame) {
+                Some(previous) if frame > previous + 1 => Goal::MissedRun(frame.count_since(previous) - 1),
+                _ => continue,
+            },
             Event::EpochBegan { cause, .. } => Goal::EpochBegan(cause),
             Event::Fenced { frame, .. } if applications.iter().any(|other| other.0 > frame) => {
                 Goal::OlderRecordRecovered

@@ -314,7 +314,22 @@ fn list_three_lane_scenarios() -> Vec<Scenario> {
             script: vec![set_altitude.clone(), erase_lane(1)],
             window: 0..4,
             classes: LANE_CLASSES,
-            goals: vec![(1, RecordRefused(Refusal::Starting)), (2, SafeState)],
+            // No two deviations cost more than 3 frames, so the safe state is the goal of the next scenario.
+            goals: vec![(1, RecordRefused(Refusal::Starting)), (2, MissedRun(3))],
+            ..base
+        },
+        // The third lane hears nothing, so one delay of the erased lane's return enters the safe state.
+        Scenario {
+            name: "lanes-safe-recovery",
+            liars: ACCOMPLICES,
+            script: vec![
+                set_altitude.clone(),
+                disconnect(!ProcessSet::default(), Process::LANES[2].into(), 8 * FRAME_NS),
+                erase_lane(1),
+            ],
+            window: 0..4,
+            classes: LANE_CLASSES,
+            goals: vec![(1, RecordRefused(Refusal::Starting)), (1, SafeState), (1, Noted(Note::ResetVote))],
             ..base
         },
         // The third lane is behind, so every output depends on both of the others.
