@@ -135,3 +135,24 @@ Not reviewed: `test_automatic_moves.py` beyond the rows above, and the relays in
 
 `apply_fleet_file` of the launcher retries without a timeout, so a failure there is a hang.
 The second reviewer's own changes to `promise_check` have had no independent check. For the earlier campaigns they add two things: the stricter `api.metrics`, and events that are compared by content.
+
+## Further files that lost lines from b92710e to 8fe79262
+
+By a reviewer who wrote none of them, by reading. Commit 53720558 has most of these changes.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| `renewal.rs`, `gateway_restart.rs`, `id_memory.rs` | Ten expected failures became passing tests. | Stricter |
+| `id_memory.rs` | A refusal behind a 1 s fsync gets 110 frames instead of 60. Bursts of refusals are paced at 500 a second. | By design: the verdict needs a second fsync, and the gateway admits no more. |
+| `id_memory.rs` | `has_missing_record` also accepts `MarkUnproven`. | WEAKER for the reported cause: a missing record may be named as an unproven mark. The assertions on executions are unchanged. |
+| `renewal.rs` | `p2_unknown_commands_do_not_fill_the_queue_and_end_with_the_fault` submits every third frame, and expects 50 refusals. | By design: nothing is signed while 64 commands have no answer. It still asserts the fuel cut within 5 frames. |
+| `test_retries.py` | Eight tests of the tab's queue are gone. | By design: the gateway orders a tab's commands. `test_order.py` has the inverse, also across a reload or a dismissal, the outage and the overtaken fuel cut. |
+| `test_bridge.py` | Six tests of the protocol are gone. | By design: `test_physics_server.py` has successors for late and repeated steps, deadlines, failed effects and blank models. |
+| `tool_failures.rs`, `containment.rs` | The tests of `move-data` and of token files are gone. The remaining one accepts the host's name in place of the file's. | By design, and slightly WEAKER for that message. |
+| `authentication.rs` | The two largest records in one datagram | See edff688c above. |
+| `disks.rs` | An unheard aircraft refuses a generated ID too. | By design. The count of executions is now exact. |
+
+For the other files only the names were compared. The uplink's two tests of a wall clock that has gone back have a successor, `p3_deadline_does_not_depend_on_the_wall_clock_of_the_next_start`.
+Its six tests of an undated first attempt have none by name. Nor have three of the journal's five tests of provisional positions.
+
+Of the 11 `#[ignore]` tests, CI runs the four that need `strace` or namespaces. Six are measurements or generate data. One is a sweep of 2,000 cases, of which CI runs the first 24.
