@@ -12,3 +12,5 @@ An independent test compared the stored events with its own faults.
 **Cost.** Only the gateway reports a channel that stops while all sensors are silent. The fix of 1056 needs the boot's report to arrive before the switchover is stored; dating it on board would be a change of the protocol.
 
 **Tests.** The last three of `events/tests.rs`.
+
+**Limit.** When paused sensors resume, a running channel can still be stored as `silent`. `test_outage_of_the_airframes_reports_no_running_channel_as_silent` is an intermittent expected failure.

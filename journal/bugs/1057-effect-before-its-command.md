@@ -9,3 +9,5 @@
 **Not changed.** The record has no better evidence for the alignment, so `export` keeps the error. Each JSON line has its host's own time.
 
 **Test.** `explain_shows_no_effect_before_its_cause_on_another_host`.
+
+`test_export_shows_a_submission_before_its_signature` is an expected failure: the gateway records `submitted` at its commit, and can sign before that.

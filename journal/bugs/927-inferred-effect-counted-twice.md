@@ -9,3 +9,5 @@
 **Limit.** Two inferred effects still count as two executions. That is older, and was seen once.
 
 **Test.** `p2_inferred_effect_and_acknowledgement_of_a_later_binding_prove_no_second_execution`.
+
+`p2_two_inferred_effects_around_a_gap_prove_no_second_execution` is the expected failure of the limit.

@@ -8,6 +8,6 @@ In an independent test, three stations each set a different parameter, 8 ms apar
 
 **Rejected.** With the current time as the issue time, a delayed frame would overwrite a newer value of its own field.
 
-**Limit.** A new leader does not know the fields of its predecessor's commands, so these still supersede an earlier frame.
+**Limit.** A new leader does not know the fields of its predecessor's commands, so these still supersede an earlier frame. The README lists that as bug 995, and `change_of_another_field_at_the_previous_leader_does_not_supersede` is its expected failure.
 
 **Tests.** `test_deferred_change_is_not_superseded_by_that_of_another_parameter`, and those in `parameter_order.rs`.

@@ -95,6 +95,20 @@ fn consecutive_steps_of_a_rotation_authenticate_each_other_and_the_last_refuses_
 }
 
 #[test]
+#[should_panic(expected = "bug 704")]
+fn rotation_ends_the_command_key_of_the_gateway() {
+    let (mut configuration, digest) = (create_configuration(), hash_bytes(b"command"));
+    let signature = derive_ring(&configuration, Process::GATEWAY).sign_digest(Purpose::Command, digest);
+    let is_accepted = |configuration: &Configuration| {
+        let ring = derive_ring(configuration, Process::CHANNELS[0]);
+        ring.verify_signature(Process::GATEWAY, Purpose::Command, digest, &signature)
+    };
+    assert!(is_accepted(&configuration));
+    (0..3).for_each(|_| configuration.advance_key_rotation(1));
+    assert!(!is_accepted(&configuration), "bug 704: a channel accepts the command key from before the rotation");
+}
+
+#[test]
 fn earlier_generation_of_the_authority_can_neither_sign_nor_speak_after_a_rotation() {
     let ([removed, current], mut rotated) =
         ([0, 1].map(|generation| Authority::derive_from(SECRET, generation)), create_configuration());

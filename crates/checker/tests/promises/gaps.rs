@@ -265,6 +265,29 @@ fn p5_suspension_ends_with_its_host() {
     flight.assert_clean();
 }
 
+/// The surface's record is absent, and a power cut hides the epoch that has retracted the first binding.
+#[test]
+#[should_panic(expected = "bug 927")]
+fn p2_two_inferred_effects_around_a_gap_prove_no_second_execution() {
+    let mut flight = create_service_flight();
+    let (id, frame) = (create_id("climb"), Frame(CLIMB_FRAME + 50));
+    let climb = CommandSpec { id: id.clone(), action: reference::SET_ALTITUDE, value: 4000.0.into() };
+    for channel in Process::CHANNELS {
+        if let Event::Vote { inputs, .. } = &mut flight.get_event(channel, frame.0, 200).event {
+            inputs.command = Some(climb.clone());
+        }
+        flight.add_event(channel, frame.0, 210, Event::Bound { id: id.clone(), frame });
+    }
+    flight.remove_events(&[Process::CLIENT], CLIMB_FRAME..CLIMB_FRAME + 1);
+    flight.events.retain(|timed| !matches!(timed.event, Event::Executed { frame: Frame(CLIMB_FRAME), .. }));
+    flight.add_event(Process::CLIENT, frame.0, 900, Event::Acknowledged { id, frame });
+    flight.add_gap(&[Process::AIRFRAME], CLIMB_FRAME - 20..FRAMES.end + 100);
+    let onboard = [&Process::CHANNELS[..], &Process::CONTROLLERS, &[Process::SURFACES, Process::DEVICES[0]]].concat();
+    flight.add_gap(&onboard, CLIMB_FRAME + 1..CLIMB_FRAME + 30);
+    let report = flight.check_events();
+    assert_eq!(report.commands.counts.executed_twice, 0, "bug 927: {:?}", report.violations);
+}
+
 #[test]
 fn p2_inferred_effect_and_acknowledgement_of_a_later_binding_prove_no_second_execution() {
     let mut flight = create_service_flight();

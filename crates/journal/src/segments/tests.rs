@@ -293,6 +293,30 @@ fn journal_that_loses_its_database_keeps_its_sealed_commands_and_their_setpoints
     assert!(actual.summaries[0].chains[0].head.is_some());
 }
 
+fn count_bytes_read_by_thread() -> u64 {
+    let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+    text.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+/// The replica is away until `open_journal` returns.
+#[test]
+#[should_panic(expected = "bug 750")]
+fn rebuild_does_not_read_the_whole_history_before_the_journal_opens() {
+    let (directory, _) = create_sealed_journal();
+    let paths = list_paths(directory.path());
+    let segments = paths.iter().filter(|path| path.extension().is_some_and(|extension| extension == "segment"));
+    let segment_bytes: u64 = segments.map(|path| path.metadata().unwrap().len()).sum();
+    let (empty_directory, ..) = create_journal();
+    let [total_bytes, fixed_bytes] = [directory, empty_directory].map(|directory| {
+        fs::write(directory.path().join(FILE_NAME), "").unwrap();
+        let previous_bytes = count_bytes_read_by_thread();
+        drop(JournalWriter::open_journal(directory.path()).unwrap());
+        count_bytes_read_by_thread() - previous_bytes
+    });
+    let read_bytes = total_bytes.saturating_sub(fixed_bytes);
+    assert!(read_bytes < segment_bytes, "bug 750: read {read_bytes} bytes for segments of {segment_bytes}");
+}
+
 /// A symbolic link to itself fails `open` with an error that says nothing about the segment's contents.
 #[test]
 fn rebuild_fails_rather_than_omit_a_segment_that_it_cannot_open() {

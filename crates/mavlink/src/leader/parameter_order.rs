@@ -65,6 +65,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bug 995")]
+    fn change_of_another_field_at_the_previous_leader_does_not_supersede() {
+        let [later_id, deferred_id]: [CommandId; 2] = ["later", "deferred"].map(|id| id.parse().unwrap());
+        let (mut previous_leader, mut leader) = (ParameterOrder::default(), ParameterOrder::default());
+        let later_ms = previous_leader.assign_issue_time(std::iter::empty(), &later_id, 0, 30);
+        let deferred_ms = leader.assign_issue_time([(&later_id, later_ms)].into_iter(), &deferred_id, 1, 10);
+        assert!(deferred_ms >= later_ms, "bug 995: the issue time {deferred_ms} precedes {later_ms}");
+    }
+
+    #[test]
     fn expired_change_keeps_its_arrival_time() {
         let expiry_ms = 10 + u64::from(DEFAULT_TTL_MS);
         assert_eq!(list_issue_times(&[(Some(0), expiry_ms), (Some(1), 10)]), [expiry_ms, 10]);
