@@ -9,6 +9,8 @@
 **Fix.** Once an aircraft of the core has flown for half a second, that thread has priority 10, just below the frames. The measured costs cover the case in which frames and services together fill the core, within 1 s.
 Before that no cost is known, so the thread keeps priority 3, and such a loop can still suspend aircraft during a start.
 
+With 35 aircraft and that loop, the earlier build suspended aircraft in three of three runs, and missed 492, 718 and 1,496 frames. The fix missed 74, 45 and 321; only the last run had a suspension, before the loop.
+
 **Cost.** If a host withholds so much time that frames and services fill a core which the costs say is not full, nothing is suspended until the frames alone fill it. That case was not measured.
 
 **Test.** `loop_of_another_program_below_the_frames_is_no_saturation` in `crates/fleet/src/supervisor/core_shedding.rs`.
