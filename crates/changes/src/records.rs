@@ -58,9 +58,21 @@ pub struct Inventory {
     pub tail_number_removal_count: u64,
     #[serde(default)]
     pub cancellation_count: u64,
+    /// Whether a start has dropped one of `tail_numbers` since the last `gerrow apply`, which then counts as its removal.
+    #[serde(default)]
+    pub has_dropped_tail_numbers: bool,
+    /// The coordinator's `min_version` at that `gerrow apply`. Each earlier epoch's `tail_number_removal_count` is lower.
+    #[serde(default)]
+    pub tail_numbers_version: u64,
 }
 
 impl Inventory {
+    pub(crate) fn drop_disputed_tail_numbers(&mut self, file: &TailNumbers) {
+        let undisputed = self.tail_numbers.as_ref().map(|stored| stored.select_undisputed(file));
+        self.has_dropped_tail_numbers |= undisputed != self.tail_numbers;
+        self.tail_numbers = undisputed;
+    }
+
     pub(crate) fn collect_revocations(&self) -> Revocations {
         let removed = self.hosts.iter().filter(|(_, host)| host.state == HostState::Removed);
         Revocations {

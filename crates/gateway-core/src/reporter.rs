@@ -90,6 +90,7 @@ impl Collector {
     /// Reads the latest authenticated heartbeat of `process`. Reading one again has no effect but a repeated request.
     pub fn observe_heartbeat(&mut self, uplink: &Uplink, process: Process, now_ns: i64, outbox: &mut Outbox) {
         let Some(heartbeat) = uplink.get_heartbeat(process) else { return };
+        self.set_stopping(process, heartbeat.is_stopping);
         if let Some(first_index) = self.handle_page(process, heartbeat.boot, &heartbeat.observations, now_ns) {
             uplink.send_request(process, &Message::ObservationRequest { boot: heartbeat.boot, first_index }, outbox);
         }

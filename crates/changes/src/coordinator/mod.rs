@@ -21,7 +21,7 @@ use self::lifecycle::AircraftWork;
 pub use self::requests::Submission;
 pub use self::restores::FleetFile;
 use crate::placement::{Placement, Usage};
-use crate::records::History;
+use crate::records::{Goal, History};
 use crate::{Inventory, Records, Settings};
 
 /// Whether the journal has every command of an aircraft.
@@ -177,6 +177,11 @@ impl Coordinator {
         // Every configuration is stored now, unless a host has reported it.
         let mut actions = self.start_exchanges(now_ns);
         self.advance_aircraft(now_ns, view);
+        // Each coordinator derives these again, and a leader of an earlier build can't read them.
+        for queue in self.unwritten.queues.values_mut() {
+            queue.tasks.retain(|task| task.goal != Goal::FollowRevocations);
+            queue.open_step.take_if(|step| step.task.goal == Goal::FollowRevocations);
+        }
         self.is_writing = self.unwritten != Records::default();
         if self.is_writing {
             actions.push(Action::Store(std::mem::take(&mut self.unwritten).into()));

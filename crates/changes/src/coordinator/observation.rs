@@ -32,7 +32,8 @@ impl Coordinator {
                 iter_processes(step.changed).map(|process| (process, check.get_pid(process))).collect();
             let healthy_ns = check.now_ns - *work.healthy_since_ns.get_or_insert(check.now_ns);
             return if healthy_ns >= observation_ns
-                || step.target.is_some_and(|index| self.is_host_dead(work, index))
+                // Its actuators take no command until this step has ended.
+                || self.configurations[&check.aircraft].hosts.keys().any(|&index| self.is_host_dead(work, index))
                 || self.has_failed(step.task.revision)
             {
                 Ok(())

@@ -200,6 +200,15 @@ impl Coordinator {
             )));
         }
         let Planner { mut inventory, mut goals, .. } = self.run_planner(change)?;
+        if let Change::Apply { .. } = change {
+            let earlier_count = self.inventory.tail_number_removal_count;
+            if std::mem::take(&mut inventory.has_dropped_tail_numbers)
+                || inventory.tail_number_removal_count > earlier_count
+            {
+                inventory.tail_number_removal_count = earlier_count.max(self.min_version) + 1;
+            }
+            inventory.tail_numbers_version = self.min_version;
+        }
         if inventory.collect_revocations() != self.inventory.collect_revocations() {
             let planned = BTreeSet::from_iter(goals.iter().map(|goal| goal.0));
             let idle = self.list_idle_aircraft().filter(|aircraft| !planned.contains(aircraft));

@@ -29,7 +29,7 @@ impl Coordinator {
                 host.state = HostState::Drained;
             }
         }
-        inventory.tail_numbers = inventory.tail_numbers.map(|stored| stored.select_undisputed(&file.tail_numbers));
+        inventory.drop_disputed_tail_numbers(&file.tail_numbers);
         if inventory != self.inventory {
             self.unwritten.inventory = Some(inventory.clone());
             self.inventory = inventory;
@@ -50,7 +50,10 @@ impl Coordinator {
         removed.for_each(|(_, host)| host.state = HostState::Removed);
         if revocations.tail_number_removal_count > self.inventory.tail_number_removal_count {
             self.inventory.tail_number_removal_count = revocations.tail_number_removal_count;
-            self.inventory.tail_numbers = Some(TailNumbers::default());
+            if revocations.tail_number_removal_count > self.inventory.tail_numbers_version {
+                self.inventory.tail_numbers = Some(TailNumbers::default());
+                self.inventory.has_dropped_tail_numbers = true;
+            }
         }
         if revocations.cancellation_count > self.inventory.cancellation_count {
             self.cancel_running_changes();
@@ -64,7 +67,7 @@ impl Coordinator {
         let inventory = &mut self.inventory;
         if inventory.file_tail_numbers != *file {
             let unreplaced = inventory.select_unreplaced(file);
-            inventory.tail_numbers = inventory.tail_numbers.take().map(|stored| stored.select_undisputed(&unreplaced));
+            inventory.drop_disputed_tail_numbers(&unreplaced);
             inventory.file_tail_numbers = file.clone();
             self.unwritten.inventory = Some(inventory.clone());
         }

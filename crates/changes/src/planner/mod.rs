@@ -172,7 +172,11 @@ impl<'a> Planner<'a> {
         // The fleet file lacks the keys of a gateway that it removes.
         let find_difference =
             |(key, value)| Some((key, value, fleet.fixed_settings.get(key).filter(|&new| new != value)?));
-        let Some((key, value, desired)) = self.settings.fixed_settings.iter().find_map(find_difference) else {
+        // Only a gateway itself uses its MAVLink settings, so the others need no restart for them.
+        let own_suffix = format!(" of gateway {}", self.settings.gateway_index);
+        let is_used = |(key, _): &(&String, &String)| !key.starts_with("`mavlink_") || key.ends_with(&own_suffix);
+        let Some((key, value, desired)) = self.settings.fixed_settings.iter().filter(is_used).find_map(find_difference)
+        else {
             return Ok(());
         };
         let advice = match key.as_str() {

@@ -192,3 +192,17 @@ fn drain_that_a_stale_journal_has_planned_empties_its_host() {
     complete_change(&mut world, "drain", Change::Drain { host_index: 6 });
     assert!(!world.is_host_used(6), "bug 1590: the drained host still runs processes");
 }
+
+/// Bug 1645.
+#[test]
+fn journal_has_no_task_for_the_revocations() {
+    let mut world = World::new(1, 7);
+    world.hosts.down.extend(0..6);
+    world.submit_change("remove", create_apply(1, 0..6)).unwrap();
+    for tick_index in 0..200 {
+        world.hosts.down.retain(|_| tick_index < 100);
+        world.run_tick(usize::MAX);
+        assert!(world.journal.queues.values().all(|queue| queue.tasks.is_empty() && queue.open_step.is_none()));
+    }
+    assert!(world.hosts.installed[&(0, 0)].revocations.removed_host_indexes.contains(&6));
+}

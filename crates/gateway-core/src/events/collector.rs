@@ -157,6 +157,8 @@ pub struct Collector {
     stopped: Option<ProcessSet>,
     /// The computers whose unfinished boot from the stored state is not known to have ended unheard.
     unfinished_computers: ProcessSet,
+    /// The processes whose latest heartbeat announces their stop.
+    stopping: ProcessSet,
 }
 
 impl Collector {
@@ -176,6 +178,7 @@ impl Collector {
             contact_totals: ContactTotals::default(),
             offset_ns: None,
             stopped: None,
+            stopping: ProcessSet::default(),
         }
     }
 
@@ -220,6 +223,10 @@ impl Collector {
             }
         }
         None
+    }
+
+    pub fn set_stopping(&mut self, process: Process, is_stopping: bool) {
+        self.stopping = if is_stopping { self.stopping | process } else { self.stopping & !ProcessSet::from(process) };
     }
 
     /// Returns whether every running process has had the time to be heard.
@@ -302,7 +309,9 @@ impl Collector {
     ) -> Option<(Vec<AircraftEvent>, &CollectorState)> {
         let (previous, mut events) = (self.state.clone(), Vec::new());
         if let Some(offset_ns) = self.offset_ns {
-            self.state.is_unfinished = self.stopped.is_none_or(|stopped| stopped.is_empty());
+            let is_stop_stored = (ProcessSet::COMPUTERS & !self.stopping).is_empty()
+                && self.sources.iter().all(|source| source.pending.is_empty());
+            self.state.is_unfinished = !is_stop_stored && self.stopped.is_none_or(|stopped| stopped.is_empty());
             for Finding { frame, kind, process, cause } in self.correlate_due(status, now_ns, offset_ns) {
                 // At its frame's start an event could precede its cause, and a search from that time on would miss it.
                 let age_ns = now_ns.saturating_sub(offset_ns).saturating_sub((frame + 1).get_start_ns());
