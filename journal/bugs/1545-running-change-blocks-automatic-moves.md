@@ -7,6 +7,6 @@
 **Fix.** The move off a dead and unreachable host joins the aircraft's other tasks, as a drain does. While it is queued, the open step no longer waits for that host.
 A host that still answers is left alone during a change, since its silence can be that of a broken release, which a move would spread.
 
-**Cost.** The dead host's processes are not observed with their new release. The move waits for the observation of another host's processes, for at most `--observation-s`.
+**Cost.** The dead host's processes are not observed with their new release.
 
 **Tests.** `host_that_dies_during_a_change_is_emptied`, and `system-tests/operations/test_moves_during_changes.py`.

@@ -1,4 +1,4 @@
-# Bug 1643: `gerrow apply` stays refused after the restart that it advises (open)
+# Bug 1643: `gerrow apply` stays refused after the restart that it advises
 
 **Found by** a tester, who tried to break the fix of bug 1547, which caused it.
 
@@ -7,5 +7,7 @@
 **Effect.** Every `gerrow apply` gets 409 with the same advice, until the other gateway restarts too.
 
 **Cause.** Each gateway compares the fleet file with the settings of all gateways as of its own start.
+
+**Fix.** Each gateway compares only its own MAVLink settings.
 
 **Test.** `system-tests/operations/test_restart_advice.py`.

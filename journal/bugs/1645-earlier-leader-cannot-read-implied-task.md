@@ -1,4 +1,4 @@
-# Bug 1645: an earlier build's leader can't read an implied task (open)
+# Bug 1645: an earlier build's leader can't read an implied task
 
 **Found by** a tester, who tried to break the fix of bug 974, which caused it.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `add_implied_tasks` stores `FollowRevocations` without any submitted change, and the task stays while the aircraft is unreachable.
 
-**Test.** None, since it needs a build with live changes from before that fix, which `system-tests/build-releases` does not provide.
+**Fix.** The journal never gets that task or its open step, since each coordinator derives them again. After a failover, a change can therefore complete before its revocations have reached the hosts.
+
+**Test.** `journal_has_no_task_for_the_revocations`.

@@ -20,7 +20,7 @@ A single gateway resolves no tail number until most hosts of one aircraft have a
 The revocations are a suffix of the signed body, which earlier builds ignore. A list of the removed tail numbers would be more precise, but every configuration would grow with the fleet.
 
 **Cost.** Each such change gives every aircraft one more version, which restarts nothing. A change doesn't wait for that on an unreachable aircraft. After a single gateway's start, a request with a tail number waits for one exchange, or for 3 s if most hosts are dead.
-A leader of an earlier build can't read the new task, and suspends changes until it is upgraded. The test `cancelled_change_takes_no_further_step` now expects that one version.
+The test `cancelled_change_takes_no_further_step` now expects that one version.
 
 **Left.** A stale tail number still resolves if no host answers by TCP, and on a restored replicated gateway until the first has. Refusing it there would block every fuel cut by name behind address translation (690) for good.
 A revocation that had reached no host is on the lost disk alone, so nothing can recover it. The expected failure is `stale_journal_that_reaches_no_host_resolves_no_removed_tail_number`.

@@ -8,7 +8,7 @@ import pytest
 from launcher import CreateFleet, Topology, require_setup, wait_until
 
 
-@pytest.mark.parametrize("observation_s", [1, pytest.param(600, marks=pytest.mark.open_bug(1641))])
+@pytest.mark.parametrize("observation_s", [1, 600])
 def test_fuel_actuator_leaves_a_dead_host_while_another_is_observed(
     start_fleet: CreateFleet, observation_s: int
 ) -> None:

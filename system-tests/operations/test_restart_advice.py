@@ -6,7 +6,7 @@ from launcher import CreateFleet, Topology, require_setup
 from launcher.changes import restart_in_turn
 
 
-@pytest.mark.parametrize("restarted_indexes", [(0, 1), pytest.param((1,), marks=pytest.mark.open_bug(1643))])
+@pytest.mark.parametrize("restarted_indexes", [(0, 1), (1,)])
 def test_signing_key_of_one_gateway_is_accepted_after_its_restart(
     start_fleet: CreateFleet, restarted_indexes: tuple[int, ...]
 ) -> None:

@@ -30,7 +30,7 @@ def wait_for_survey(fleet: Fleet) -> None:
     time.sleep(3)
 
 
-@pytest.mark.parametrize("is_removed_by_restart", [False, pytest.param(True, marks=pytest.mark.open_bug(1640))])
+@pytest.mark.parametrize("is_removed_by_restart", [False, True])
 def test_stale_disk_returns_no_swapped_tail_number(
     physics: RecordingPhysics, start_fleet: CreateFleet, is_removed_by_restart: bool
 ) -> None:
@@ -56,7 +56,7 @@ def test_stale_disk_returns_no_swapped_tail_number(
 
 
 @pytest.mark.usefixtures("physics")
-@pytest.mark.parametrize("is_applied_before_survey", [False, pytest.param(True, marks=pytest.mark.open_bug(1642))])
+@pytest.mark.parametrize("is_applied_before_survey", [False, True])
 def test_tail_numbers_that_are_applied_after_a_restore_stay(
     start_fleet: CreateFleet, is_applied_before_survey: bool
 ) -> None:

@@ -8,7 +8,7 @@ import pytest
 from launcher import CreateFleet, Topology, require_setup, wait_until
 
 
-@pytest.mark.parametrize("spare_index", [1, pytest.param(0, marks=pytest.mark.open_bug(1646))])
+@pytest.mark.parametrize("spare_index", [1, 0])
 def test_fuel_actuator_leaves_a_dead_host_while_one_spare_is_off(start_fleet: CreateFleet, spare_index: int) -> None:
     fleet = start_fleet(Topology(onboard_count=8, ground_count=1, has_airframe_host=True))
     spares = [machine for machine in fleet.onboard if not machine.list_processes()]

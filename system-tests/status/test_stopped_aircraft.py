@@ -8,7 +8,7 @@ import pytest
 from launcher import CreateFleet, Topology, wait_until
 
 
-@pytest.mark.parametrize("signal_name", ["SIGTERM", pytest.param("SIGKILL", marks=pytest.mark.open_bug(1644))])
+@pytest.mark.parametrize("signal_name", ["SIGTERM", "SIGKILL"])
 def test_failover_while_an_aircraft_is_stopped_reports_no_lost_events(
     start_fleet: CreateFleet, signal_name: str
 ) -> None:

@@ -198,7 +198,8 @@ impl Balancer {
             if host.condition >= HostCondition::Slow {
                 host.last_fault_ns = Some(now_ns);
             }
-            if let Liveness::Silent { .. } = host.liveness {
+            // An unreachable host is no target until it answers again.
+            if matches!(host.liveness, Liveness::Silent { .. }) || !coordinator.is_reachable(index) {
                 coordinator.probe_host(index);
             }
         }
@@ -271,7 +272,12 @@ impl Balancer {
             };
             let max_load = (max_load_ratio * mean_load).max(mean_load + MIN_LOAD_MARGIN);
             let has_capacity = open_count < max_open_count && load as f64 <= max_load;
-            (is_normal && placement.inventory.is_active(index) && is_faster && !has_conflict && has_capacity)
+            (is_normal
+                && placement.inventory.is_active(index)
+                && coordinator.is_reachable(index)
+                && is_faster
+                && !has_conflict
+                && has_capacity)
                 .then_some((load, index))
         };
         for (_, target) in BTreeSet::from_iter(self.hosts.iter().filter_map(rank_target)) {

@@ -52,3 +52,13 @@ fn drain_of_a_dead_host_causes_no_automatic_move() {
     }
     assert!(balancer.describe_fleet(&world.coordinator).automatic_moves.is_empty());
 }
+
+#[test]
+#[should_panic(expected = "bug 1646: the drain waits for the stopped spare")]
+fn drain_avoids_a_stopped_spare_host() {
+    let mut world = World::new(1, 8);
+    world.hosts.down.insert(6);
+    world.submit_change("drain", Change::Drain { host_index: 2 }).unwrap();
+    world.run_for(30);
+    assert!(!world.is_host_used(2), "bug 1646: the drain waits for the stopped spare");
+}
