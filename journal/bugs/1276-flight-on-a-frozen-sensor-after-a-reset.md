@@ -1,9 +1,15 @@
-# After a reset, an aircraft flies on a sensor that is known as frozen (open)
+# Bug 1276: after a reset, an aircraft flew on a sensor that was known as frozen
 
-**Found by.** An independent test of the fix of bug 1005. It is no regression of that fix.
+**Found by** an independent test of the fix of bug 1005.
 
-**Effect.** One sensor was stuck and flagged. The other two fell silent, returned for 100 ms, and fell silent again. The aircraft then flew on the stuck sample alone, for 245 frames until the run's end. After a return of 600 ms it did not.
+**How it showed.** One sensor was stuck and flagged. The other two fell silent, returned for 100 ms, and fell silent again. The aircraft then flew on the stuck sample alone, for 245 frames until the run's end.
 
-**Cause, by reading.** A reset starts the sensor selection anew, and 100 ms has fewer than the 10 changes that flag a sensor again. `run_law` withholds a vote for flagged samples only in the reset's own frame.
+**Cause.** A reset starts the sensor selection anew, and 100 ms has fewer than the 10 changes that flag a sensor again. A channel withheld its vote for flagged samples only in the reset's own frame.
+And a restarted channel trusted any sample that one record had used beside another.
 
-**Why it is open.** The fix changes the onboard protocol, which needs a run of 5,000 seeds. It was not tried.
+**Fix.** A channel votes for no record whose only candidates are flagged samples, in any frame. It does vote while another sensor's sample is merely suspect, since the selection can flag the frozen one again only while it runs.
+A sample that has not changed since the channel's start is trusted alone only once a second sensor has been constant too.
+
+**Test.** `short_return_of_the_other_sensors_does_not_resume_flight_on_a_frozen_sample`, with and without restarts of the channels. The first attempt still flew 24 frames on the selection's prediction.
+
+**Cost.** None for sensors whose samples change. After the channels' restart, a sensor that returns and repeats its own first sample still makes the frozen one look like a constant quantity.

@@ -32,3 +32,6 @@ Six other seeds of the second row gave 72 for 8fe79262 and 54 with the fix. Open
 | | datagrams for a frame | 46.1 | 42.8 | 44.4 |
 
 **Test.** The scenario of `replaying_sensor_costs_three_lanes_no_frame_in_a_minute` misses 140 of 6,000 frames without the fix. `intermittent_fault_of_three_lanes_is_masked_from_its_second_symptom` covers the window.
+
+**Longer periods.** A review suspected that a fault in every fifth frame escapes the window. It doesn't cost frames: with hops of 2 ms and 1% loss, a sensor that equivocates in every 3rd, 4th, 5th, 6th, 8th or 12th frame cost 3, 0, 2, 3, 1 and 2 of 12,000.
+`sensor_that_needs_a_repair_in_every_fifth_or_sixth_frame_costs_no_frame` keeps that.

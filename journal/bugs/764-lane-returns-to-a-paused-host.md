@@ -1,10 +1,15 @@
-# Bug 764: a violation of P4 when a lane returns to a paused host
+# Bug 764: a lane marked frames missed that it had applied on another host
 
-**Found by** a flight of 192 aircraft on three-machine placements. Its record was not kept.
+**Found by** a flight of 192 aircraft on three-machine placements, and reproduced by an independent test: 635 to 648 frames had both outcomes.
 
-**Cause, as reconstructed.** When the host resumes, its old lane marks the frames of the pause as missed, or its successor does, which inherits the last frame. The lane has run elsewhere meanwhile, so those frames already have outcomes.
-The checker ignores a lane on a host that it has left, but this host is current again.
+**Cause.** When a paused host resumed, its old lane marked the frames of the pause as missed at its orderly exit, or its successor did, which inherits the last frame. The lane had run elsewhere meanwhile.
+The checker ignores a lane on a host that it has left, so it reported that only if the host was current again by then.
 
-**Open.** The first fix let a host mark the frames of its own pause, and was reverted (bug 926). P4 forbids both outcomes for one frame, so the violation is real and the fix belongs in the lane: it must not mark frames before it knows that its slot is current. No actuator output is wrong.
+**Fix.** The first one excused those marks in the checker, and was reverted (bug 926). Now they are not made:
 
-**Reproduced** by an independent test, 4 of 4: a drain moves a lane to a spare host, that host is paused, and the lane moves away and is assigned to it again. 635 to 648 frames had both outcomes.
+- After a pause, a lane records its marks only after a clock round, which the computers answer only under the keys of the current slot.
+- The supervisor kills a leaving lane whose record is behind, and one that may have been elsewhere in a configuration that the host has skipped. The successor of the latter inherits no frame.
+
+**Test.** [test_returning_lane](../../system-tests/operations/test_returning_lane.py) compares the two hosts' records. It doesn't reach the skipped configuration, since the gateway waits for the paused host before the return.
+
+**Cost.** Such a lane's record has no `stopped` event.

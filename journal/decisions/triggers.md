@@ -35,7 +35,7 @@ The target of 17 is missed: the sensors take 3.6, the channels 5.7, the controll
 A channel refuses a sample that is over 2 ms early, by its send time against the time of reading. An early sample that waits in the background socket is read in its frame, and looks timely.
 300 seeds passed with that hole; reading the checker showed it. The same held for votes and acceptances. So with three lanes that socket has the kernel's timestamps, and the lead is taken at the arrival.
 
-Linux gives them only on the wall clock. They can only make the check stricter than the time of reading does. If the wall clock steps while a datagram waits, it is judged as after a pause, or refused.
+Linux gives them only on the wall clock, so a step could hide the lead. [Bug 1411](../bugs/1411-queue-time-from-the-wall-clock.md) took them out of the check, for 3 more wake-ups than the figures above.
 
 ## Not built
 

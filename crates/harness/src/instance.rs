@@ -24,6 +24,8 @@ pub struct Instance<N> {
     pub drift_ppm: i64,
     /// The error of the wall clock, which gives the first guess of the frame time.
     pub wall_clock_error_ns: i64,
+    /// What a step of the wall clock adds to the kernel's estimate of each datagram's time in the queue.
+    pub queue_time_error_ns: i64,
     pub fsync_ns: i64,
     pub disk: Disk,
     pub inbox: Inbox,
@@ -49,6 +51,7 @@ impl<N: HarnessNode> Instance<N> {
             clock_step_ns: 0,
             drift_ppm: 0,
             wall_clock_error_ns: 0,
+            queue_time_error_ns: 0,
             fsync_ns: 0,
             disk: Disk::default(),
             inbox: Inbox::default(),

@@ -40,7 +40,7 @@ impl<N: HarnessNode> World<N> {
         instance.inbox.drain_datagrams(now_ns, |class, queued_ns, bytes| {
             node.handle_queued_datagram(
                 host_ns,
-                if class.is_timestamped(topology) { queued_ns } else { 0 },
+                class.is_timestamped(topology).then_some((queued_ns + instance.queue_time_error_ns).max(0)),
                 bytes,
                 outbox,
             )

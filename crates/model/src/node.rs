@@ -44,7 +44,7 @@ impl Node for SharedNode {
         self.make_unique().handle_datagram(now_ns, datagram, outbox);
     }
 
-    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: Option<i64>, datagram: &[u8], outbox: &mut Outbox) {
         self.make_unique().handle_queued_datagram(now_ns, queued_ns, datagram, outbox);
     }
 

@@ -65,15 +65,25 @@ pub struct Context<'a> {
     /// The earliest time, on [`FrameClock::get_now_ns`], at which the role asked to be polled.
     pub deadline_ns: Option<i64>,
     pub wakes_on_background: bool,
-    /// How far the send time of the message that is being handled was ahead of this clock at its arrival.
+    /// How far the send time of the message that is being handled is ahead of this clock.
     pub sender_lead_ns: i64,
+    /// The longest that it can have waited in the background socket's queue without waking this process.
+    pub max_queued_ns: i64,
     local_ns: i64,
 }
 
 impl<'a> Context<'a> {
     pub fn new(endpoint: &'a mut Endpoint, local_ns: i64, outbox: &'a mut Outbox) -> Self {
         endpoint.clock.advance_to(local_ns);
-        Self { endpoint, outbox, deadline_ns: None, wakes_on_background: false, sender_lead_ns: 0, local_ns }
+        Self {
+            endpoint,
+            outbox,
+            deadline_ns: None,
+            wakes_on_background: false,
+            sender_lead_ns: 0,
+            max_queued_ns: 0,
+            local_ns,
+        }
     }
 
     pub fn get_clock(&self) -> &FrameClock {
@@ -104,9 +114,26 @@ impl<'a> Context<'a> {
 
     /// Returns whether the clock of the message's sender may be further ahead of this one than a healthy clock can be.
     pub fn is_sender_ahead(&self) -> bool {
+        self.is_lead_excessive(self.sender_lead_ns)
+    }
+
+    /// P4: like [`Self::is_sender_ahead`], at the earliest time at which the message can have arrived.
+    pub fn can_queue_hide_lead(&self) -> bool {
+        self.is_lead_excessive(self.sender_lead_ns.saturating_add(self.max_queued_ns))
+    }
+
+    /// P4: returns whether the message is read before `frame`, and can have arrived before a healthy clock is in that frame.
+    pub fn can_precede_frame(&self, frame: Frame) -> bool {
+        let remaining_ns = frame.get_start_ns().saturating_sub(self.get_clock().get_frame_time_ns());
+        self.max_queued_ns > 0
+            && remaining_ns > 0
+            && self.is_lead_excessive(remaining_ns.saturating_add(self.max_queued_ns))
+    }
+
+    fn is_lead_excessive(&self, lead_ns: i64) -> bool {
         let clock = self.get_clock();
         // The datagram's own hop hides half of the clocks' uncertainty.
-        !clock.is_synchronized() || self.sender_lead_ns > MAX_CLOCK_LEAD_NS.max(clock.get_uncertainty_ns() / 2)
+        !clock.is_synchronized() || lead_ns > MAX_CLOCK_LEAD_NS.max(clock.get_uncertainty_ns() / 2)
     }
 
     /// Returns whether the message took over half a frame longer than usual, or else this clock is ahead by that much.

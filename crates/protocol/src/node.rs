@@ -18,8 +18,9 @@ use crate::message::{ChainEntry, Condition, RecordRequest};
 pub trait Node {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox);
 
-    /// Passes a datagram that has been in the background socket's queue for at least `queued_ns`.
-    fn handle_queued_datagram(&mut self, now_ns: i64, _queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+    /// Like [`Node::handle_datagram`], with `Some` for a datagram of a [timestamped](TrafficClass::is_timestamped) class.
+    /// `queued_ns` estimates its time in the queue. A step of the wall clock makes it wrong, so only liveness may depend on it.
+    fn handle_queued_datagram(&mut self, now_ns: i64, _queued_ns: Option<i64>, datagram: &[u8], outbox: &mut Outbox) {
         self.handle_datagram(now_ns, datagram, outbox);
     }
 
@@ -76,8 +77,8 @@ impl TrafficClass {
         self == Self::Prompt || process.is_computer() || process == Process::GATEWAY || is_paired_lane
     }
 
-    /// Returns whether a driver measures the `queued_ns` of [`Node::handle_queued_datagram`]. P4: the queue would otherwise
-    /// hide a clock's lead from the check of a sample, a vote or an acceptance, which only three lanes send in this class.
+    /// Returns whether a driver measures the `queued_ns` of [`Node::handle_queued_datagram`]. Only three lanes send
+    /// samples, votes and acceptances in this class, and their time in the queue is no congestion.
     pub fn is_timestamped(self, topology: Topology) -> bool {
         self == Self::Background && topology.has_redundant_lanes()
     }

@@ -84,6 +84,8 @@ pub struct OnboardNode {
     /// The nonce of the gateway's unanswered probe, and the local time of its arrival.
     ground_probe: Option<(u64, i64)>,
     mismatched_peers: ProcessSet,
+    /// The time of the last poll, unless a background datagram wakes this process.
+    unwatched_since_ns: Option<i64>,
 }
 
 impl OnboardNode {
@@ -123,6 +125,7 @@ impl OnboardNode {
             challenge_nonce: 0,
             ground_probe: None,
             mismatched_peers: ProcessSet::default(),
+            unwatched_since_ns: None,
         }
     }
 
@@ -194,10 +197,10 @@ impl Hash for OnboardNode {
 
 impl Node for OnboardNode {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
-        self.handle_queued_datagram(now_ns, 0, datagram, outbox);
+        self.handle_queued_datagram(now_ns, None, datagram, outbox);
     }
 
-    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: Option<i64>, datagram: &[u8], outbox: &mut Outbox) {
         let context = &mut Context::new(&mut self.endpoint, now_ns, outbox);
         let Authenticated { sender, sent_ns, message } = match context.endpoint.codec.open_datagram(datagram) {
             Ok(authenticated) => authenticated,
@@ -248,15 +251,18 @@ impl Node for OnboardNode {
                 if context.get_frame() > Frame::from_time_ns(sent_ns) + STALE_FRAMES
                     && !context.get_clock().is_verified() => {}
             message => {
-                context.sender_lead_ns =
-                    sent_ns.saturating_sub(context.get_clock().get_frame_time_ns()).saturating_add(queued_ns);
+                context.sender_lead_ns = sent_ns.saturating_sub(context.get_clock().get_frame_time_ns());
+                let is_deferred = queued_ns.is_some() && context.get_topology().has_redundant_lanes();
+                let unwatched_since_ns = self.unwatched_since_ns.filter(|_| is_deferred);
+                context.max_queued_ns = unwatched_since_ns.map_or(0, |since_ns| context.get_now_ns() - since_ns);
                 if sender.is_onboard()
                     && context.get_clock().is_from_future(context.sender_lead_ns)
                     && context.endpoint.clock.accept_hint()
                 {
                     context.send_message([sender], &Message::ClockHint);
                 }
-                let (delay_ns, frame) = (context.sender_lead_ns.saturating_neg(), context.get_frame());
+                let delay_ns = context.sender_lead_ns.saturating_add(queued_ns.unwrap_or(0)).saturating_neg();
+                let frame = context.get_frame();
                 context
                     .endpoint
                     .input_delays
@@ -340,6 +346,7 @@ impl Node for OnboardNode {
         }
         let deadline_ns = context.endpoint.clock.schedule_wakeup(context.deadline_ns);
         let wakeup = Wakeup { deadline_ns, on_background: context.wakes_on_background };
+        self.unwatched_since_ns = (!wakeup.on_background).then_some(context.get_now_ns());
         if is_new_period || is_requested {
             let cause = if is_requested { HeartbeatCause::Request } else { HeartbeatCause::Period };
             self.send_heartbeat(now_ns, cause, outbox);

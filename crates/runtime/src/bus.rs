@@ -199,17 +199,16 @@ impl Bus {
         self.may_have_more
     }
 
-    /// Passes the batch's datagrams from unmuted sources to `handle`, each with its time in the queue or else 0. Returns
-    /// how many sources became muted.
+    /// Passes the batch's datagrams from unmuted sources to `handle`, those of a timestamped socket with an estimate of
+    /// their time in the queue. Returns how many sources became muted.
     ///
-    /// The kernel's timestamps are on the wall clock. For the datagrams that are queued during its step, a step back hides
-    /// their time in the queue as a pause would, and a step forward makes them seem early, which costs a repair.
-    pub(crate) fn deliver_batch(&mut self, now_ns: i64, mut handle: impl FnMut(i64, &[u8])) -> u32 {
+    /// The kernel's timestamps are on the wall clock, so the estimate serves only to detect congestion.
+    pub(crate) fn deliver_batch(&mut self, now_ns: i64, mut handle: impl FnMut(Option<i64>, &[u8])) -> u32 {
         for ((source, datagram), arrival_ns) in self.batch.iter_with_timestamps() {
             let (sender, payload) = self.router.identify_sender(datagram);
             if source != self.own_address && self.limiter.admit_datagram(now_ns, sender) {
                 let times_ns = self.background_read_ns.zip(arrival_ns);
-                handle(times_ns.map_or(0, |(read_ns, arrival_ns)| (read_ns - arrival_ns).max(0)), payload);
+                handle(times_ns.map(|(read_ns, arrival_ns)| (read_ns - arrival_ns).max(0)), payload);
             }
         }
         self.limiter.finish_batch(now_ns, !self.may_have_more);
@@ -314,7 +313,7 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn p4_background_datagram_of_three_lanes_comes_with_its_time_in_the_queue() {
+    fn background_datagram_of_three_lanes_comes_with_its_time_in_the_queue() {
         let bind_lane = |index: usize| {
             let keys =
                 derive_key_rings(b"secret", 0, Topology::THREE_LANES).swap_remove(Process::LANES[index].get_index());
@@ -331,8 +330,11 @@ pub(crate) mod tests {
             receiver.receive_batch();
             let now_ns = read_monotonic_ns();
             receiver.deliver_batch(now_ns, |queued_ns, _| queued_times_ns.push(queued_ns));
-            assert!(queued_times_ns.iter().all(|&queued_ns| queued_ns <= now_ns - start_ns), "{queued_times_ns:?}");
-            matches!(queued_times_ns[..], [(10_000_000..), 0])
+            assert!(
+                queued_times_ns.iter().flatten().all(|&queued_ns| queued_ns <= now_ns - start_ns),
+                "{queued_times_ns:?}"
+            );
+            matches!(queued_times_ns[..], [Some(10_000_000..), None])
         });
         assert!(is_measured);
     }

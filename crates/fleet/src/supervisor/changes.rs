@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use gerrow_airframe::AirframeLink;
 use gerrow_configuration::AircraftReport;
-use gerrow_record::{Event, Process};
+use gerrow_record::{Event, Frame, Process};
 use gerrow_runtime::bind_socket;
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::reap_child;
@@ -43,6 +43,8 @@ pub(super) struct Changes {
     converging_aircraft: BTreeSet<u32>,
     /// The processes that are being stopped, each with the time of its SIGKILL.
     leaving: Vec<(ProcessId, Child, Instant)>,
+    /// The lanes whose slot may have been elsewhere, in a configuration that this host has skipped.
+    returning_lanes: BTreeSet<ProcessId>,
     /// Each with the earliest time of its start.
     unstarted: BTreeMap<ProcessId, Instant>,
     updates: BTreeMap<ProcessId, PendingUpdate>,
@@ -58,6 +60,13 @@ struct PendingUpdate {
     unposted: BTreeSet<u32>,
 }
 
+/// Returns whether a lane's flight record is further behind its clock than that of a running lane.
+fn has_unmarked_frames(lane: &Child) -> bool {
+    let progress = lane.ring.get_progress();
+    let frame = progress.clock_offset_ns.map(|offset_ns| Frame::from_time_ns(read_monotonic_ns() + offset_ns));
+    progress.last_recorded_frame.zip(frame).is_some_and(|(last_frame, frame)| last_frame + 2 < frame)
+}
+
 impl Changes {
     pub fn new(store: Arc<ConfigurationStore>, releases: Arc<ReleaseStore>) -> Self {
         Self {
@@ -67,6 +76,7 @@ impl Changes {
             unplanned_aircraft: BTreeSet::new(),
             converging_aircraft: BTreeSet::new(),
             leaving: Vec::new(),
+            returning_lanes: BTreeSet::new(),
             unstarted: BTreeMap::new(),
             updates: BTreeMap::new(),
             next_record_time: Instant::now(),
@@ -174,7 +184,16 @@ impl Supervisor {
         for configuration in changes.store.take_arrivals() {
             let (aircraft, fleet) = (configuration.aircraft, &self.plan.addresses.fleet);
             let slots = configuration.iter_slots().map(|(process, slot)| (ProcessId { aircraft, process }, slot));
-            moved.extend(slots.filter(|&(id, slot)| slot.slot_version > fleet.get_slot_version(id)).map(|(id, _)| id));
+            let next_version = fleet.get_configuration(aircraft).map_or(0, |installed| installed.version) + 1;
+            for (id, slot) in slots.filter(|&(id, slot)| slot.slot_version > fleet.get_slot_version(id)) {
+                moved.push(id);
+                if id.process.get_lane().is_some()
+                    && slot.slot_version > next_version
+                    && self.children.contains_key(&id)
+                {
+                    changes.returning_lanes.insert(id);
+                }
+            }
             changes.unplanned_aircraft.insert(aircraft);
             self.plan.addresses.fleet.install_configuration(configuration);
         }
@@ -246,7 +265,13 @@ impl Supervisor {
             let start_delay = if self.get_pid(id).is_some() { SUCCESSOR_DELAY } else { Duration::ZERO };
             if let Some(child) = self.children.remove(&id) {
                 log_warning(format_args!("{id} leaves this host."));
-                [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| child.send_signal(signal));
+                // P4: at an orderly exit it would mark the frames of a pause, which a lane on another host has applied.
+                let is_superseded = match planned {
+                    Some(_) => self.get_changes().returning_lanes.contains(&id),
+                    None => id.process.get_lane().is_some() && has_unmarked_frames(&child),
+                };
+                let exit_signal = if is_superseded { Signal::KILL } else { Signal::TERM };
+                [exit_signal, Signal::CONT].into_iter().for_each(|signal| child.send_signal(signal));
                 child.pid.get_pid().and_then(|pid| self.owners.remove(&pid));
                 self.get_changes().unstarted.remove(&id);
                 self.get_changes().leaving.push((id, child, Instant::now() + LEAVE_TIMEOUT));
@@ -281,7 +306,11 @@ impl Supervisor {
         changes.leaving.retain(|(id, child, kill_time)| {
             if let Some(exit) = child.pid.get_pid().and_then(reap_child) {
                 child.pid.set_pid(None);
-                self.children.get(id).inspect(|successor| successor.ring.inherit_recorded_frame(&child.ring));
+                let is_returning = changes.returning_lanes.remove(id);
+                self.children
+                    .get(id)
+                    .filter(|_| !is_returning)
+                    .inspect(|successor| successor.ring.inherit_recorded_frame(&child.ring));
                 self.reaped_cpu_time.add_time(id.process, exit.cpu_time_ns);
             } else if Instant::now() >= *kill_time {
                 child.send_signal(Signal::KILL);

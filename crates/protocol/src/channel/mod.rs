@@ -284,7 +284,9 @@ impl Channel {
         let controllers = [active, 1 - active].map(|index| Process::CONTROLLERS[index]);
         let vote = Vote { record: record.clone(), proof: Proof::new(context.get_keys(), *digest), repair_round };
         let receivers = controllers.into_iter().take(1 + usize::from(is_for_both));
-        if self.attempts.len() > 1 || self.parents.lanes.needs_every_path(self.frame) {
+        // A controller that misses its trigger's vote delivers none from its queue, which only the other one can mask.
+        let lanes = &self.parents.lanes;
+        if self.attempts.len() > 1 || lanes.needs_every_path(self.frame) || !lanes.are_both_controllers_delivering() {
             context.send_message(receivers, &Message::Vote(vote));
         } else {
             context.send_first_attempt(receivers, &Message::Vote(vote));
@@ -332,7 +334,7 @@ impl Channel {
         let computed = result.ok()?;
         let Computed { digest, ref record, ref state, ref samples } = computed;
         let (reset, samples) = (record.inputs.reset, samples.as_ref()?);
-        if self.frozen_samples.observe_record(record.sensor_flags, samples) && reset {
+        if self.frozen_samples.observe_record((frame, reset), record.sensor_flags, samples) {
             return None;
         }
         if !reset {
@@ -366,6 +368,8 @@ impl Channel {
         let direct_mask = self.samples.get_held_mask() & !self.samples.get_relayed_mask();
         context.wakes_on_background |= iter_sensors(direct_mask).all(|sensor| sensor != trigger);
         if !context.wakes_on_background {
+            // P4: a sample that precedes its frame must not stay in the queue until it looks timely.
+            context.wait_in_frame(self.frame + 1, -MAX_CLOCK_LEAD_NS);
             context.wake_in_frame(self.frame + 1, self.timer.compute_offset_ns(self.frame + 1, context));
         }
     }
@@ -405,7 +409,9 @@ impl Hash for Channel {
 impl Machine for Channel {
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         match (sender.get_role(), message) {
-            (Role::Sensor(sensor), Message::Sample(sample)) if !context.is_sender_ahead() => {
+            (Role::Sensor(sensor), Message::Sample(sample))
+                if !context.is_sender_ahead() && !context.can_precede_frame(sample.frame) =>
+            {
                 self.advance_frame(sample.frame, context);
                 let is_usable =
                     context.get_clock().get_frame_time_ns() < self.frame.get_start_ns() + MAX_SAMPLE_WAIT_NS;
@@ -421,7 +427,7 @@ impl Machine for Channel {
                     sample.iter().for_each(|sample| self.parents.handle_sample((sensor, peer), sample, context));
                 }
                 // P4: a peer whose clock is ahead may hold a sample that preceded the frame.
-                if frame == self.frame && !context.is_sender_ahead() {
+                if frame == self.frame && !context.is_sender_ahead() && !context.can_precede_frame(frame) {
                     self.samples.add_peer_samples(peer, samples, context.get_keys());
                     if is_request {
                         (self.has_requested[peer], self.request_frames[peer]) = (true, frame);

@@ -31,10 +31,15 @@ pub fn iter_sensors(mask: SensorMask) -> impl Iterator<Item = Process> {
 enum SensorEvidence {
     #[default]
     Absent,
-    /// Each record since this boot has used this sample alone. An earlier boot may have seen it flagged.
-    Constant(Box<Values>),
+    /// Each record of this boot, from `first_frame` on, has had this sample. An earlier boot may have seen it flagged.
+    /// `is_compared` says that a record has used it beside another.
+    Constant {
+        sample: Box<Values>,
+        first_frame: Frame,
+        is_compared: bool,
+    },
     Flagged(Box<Values>),
-    /// Its sample has changed, or sensor selection has compared it with another.
+    /// Its sample has changed, or a second sensor's has been constant too.
     Trusted,
 }
 
@@ -44,21 +49,40 @@ pub struct FrozenSamples([SensorEvidence; 3]);
 
 impl FrozenSamples {
     /// Returns whether a record uses only samples that an earlier record has flagged, or may have flagged.
-    pub fn observe_record(&mut self, flags: SensorFlags, samples: &Samples) -> bool {
+    pub fn observe_record(&mut self, (frame, is_reset): (Frame, bool), flags: SensorFlags, samples: &Samples) -> bool {
         use SensorEvidence::{Absent, Constant, Flagged, Trusted};
-        let SensorFlags { used, frozen, .. } = flags;
-        for (sensor, (evidence, sample)) in self.0.iter_mut().zip(samples).enumerate() {
-            let Some(sample) = sample.as_ref().filter(|_| (used | frozen) & 1 << sensor != 0) else { continue };
-            *evidence = match &*evidence {
-                Flagged(stored) if **stored == *sample => continue,
-                _ if frozen & 1 << sensor != 0 => Flagged(sample.clone().into()),
-                _ if used.count_ones() > 1 => Trusted,
-                Constant(stored) if **stored == *sample => continue,
-                Absent => Constant(sample.clone().into()),
+        let SensorFlags { used, frozen, disagreeing, invalid } = flags;
+        let is_shared = used.count_ones() > 1;
+        let repeated = used
+            & create_mask(|sensor| {
+                matches!(&self.0[sensor], Constant { sample, first_frame, .. }
+                if *first_frame < frame && samples[sensor].as_ref() == Some(sample))
+            });
+        for (sensor, (evidence, values)) in self.0.iter_mut().zip(samples).enumerate() {
+            let Some(values) = values.as_ref().filter(|_| (used | frozen) & 1 << sensor != 0) else { continue };
+            *evidence = match evidence {
+                Flagged(sample) if **sample == *values => continue,
+                _ if frozen & 1 << sensor != 0 => Flagged(values.clone().into()),
+                Constant { sample, is_compared, .. } if **sample == *values && repeated.count_ones() < 2 => {
+                    *is_compared |= is_shared;
+                    continue;
+                }
+                Absent => Constant { sample: values.clone().into(), first_frame: frame, is_compared: is_shared },
                 _ => Trusted,
             };
         }
-        used != 0 && used & create_mask(|sensor| matches!(self.0[sensor], Absent | Trusted)) == 0
+        let suspect = create_mask(|sensor| match &self.0[sensor] {
+            Flagged(sample) => samples[sensor].as_ref() == Some(sample),
+            Constant { sample, is_compared, .. } => {
+                !is_shared && (is_reset || *is_compared) && samples[sensor].as_ref() == Some(sample)
+            }
+            Absent | Trusted => false,
+        });
+        // A selection that continues flags the frozen sensor again while another one changes, even one that it doesn't use.
+        // A sensor that is both used and flagged has only a frozen optional group.
+        let valid = create_mask(|sensor| samples[sensor].is_some()) & !invalid;
+        let candidates = if is_reset { used } else { used | disagreeing & valid };
+        candidates != 0 && candidates & !suspect == 0 && (is_reset || used & frozen == 0)
     }
 }
 

@@ -109,9 +109,9 @@ impl Controller {
         let repair_round = self.lanes.get_repair_round(frame).max(self.tallies[slot].get_repair_round());
         let is_open = !self.lanes.is_chosen(frame) && self.confirmed_frame != Some(frame);
         for index in 0..self.tallies[slot].candidates.len() {
-            let Candidate { record, proofs, last_delivery } = &self.tallies[slot].candidates[index];
+            let Candidate { record, proofs, last_delivery, is_lead_checked } = &self.tallies[slot].candidates[index];
             let proof_count = proofs.iter().flatten().count();
-            if proof_count < 2 {
+            if proof_count < 2 || !is_lead_checked {
                 continue;
             }
             if let Some(command) = &record.inputs.command {
@@ -166,7 +166,7 @@ impl Machine for Controller {
             {
                 self.advance_tallies(context);
                 if let Some(tally) = self.tallies.iter_mut().find(|tally| tally.frame == vote.record.frame) {
-                    tally.add_vote(channel, vote);
+                    tally.add_vote(channel, vote, !context.can_queue_hide_lead());
                 }
             }
             (Role::Surfaces, Message::Status(status)) => self.handle_status(sender, status, context),

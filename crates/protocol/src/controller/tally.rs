@@ -18,6 +18,8 @@ pub struct Candidate {
     pub proofs: [Option<Proof>; 3],
     /// The repair round and the number of proofs of its last delivery.
     pub last_delivery: Option<(u8, usize)>,
+    /// P4: whether one of its votes was read soon enough to show that the sender's clock is not ahead.
+    pub is_lead_checked: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -34,13 +36,14 @@ impl Tally {
         self.candidates.clear();
     }
 
-    pub fn add_vote(&mut self, channel: usize, vote: Vote) {
+    pub fn add_vote(&mut self, channel: usize, vote: Vote, is_lead_checked: bool) {
         self.repair_rounds[channel] = self.repair_rounds[channel].max(vote.repair_round);
         if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.record == vote.record) {
             candidate.proofs[channel].get_or_insert(vote.proof);
+            candidate.is_lead_checked |= is_lead_checked;
         } else if self.iter_votes(channel).count() < MAX_VOTES_PER_FRAME {
             let proofs = std::array::from_fn(|index| (index == channel).then(|| vote.proof.clone()));
-            self.candidates.push(Candidate { record: vote.record, proofs, last_delivery: None });
+            self.candidates.push(Candidate { record: vote.record, proofs, last_delivery: None, is_lead_checked });
         }
     }
 
@@ -144,7 +147,7 @@ mod tests {
         for (channel, output) in outputs.into_iter().enumerate() {
             let output = [output].into_iter().collect();
             let record = FrameRecord { output, ..create_record(Frame(frame), Digest::GENESIS) };
-            tally.add_vote(channel, Vote { record, proof: Proof([Tag::default(); 3].into()), repair_round: 0 });
+            tally.add_vote(channel, Vote { record, proof: Proof([Tag::default(); 3].into()), repair_round: 0 }, true);
         }
         tally
     }

@@ -70,9 +70,11 @@ fn p4_nothing_is_delivered_after_a_jump_past_a_floor_until_a_round_confirms_the_
 #[test]
 fn one_channel_can_neither_grow_a_tally_without_bound_nor_start_a_repair() {
     let mut tally = Tally::default();
-    (0..50).for_each(|index| tally.add_vote(0, Vote { repair_round: 9, ..create_vote(create_result(index as f32)) }));
+    (0..50).for_each(|index| {
+        tally.add_vote(0, Vote { repair_round: 9, ..create_vote(create_result(index as f32)) }, true)
+    });
     assert_eq!((tally.candidates.len(), tally.get_repair_round()), (MAX_VOTES_PER_FRAME, 0));
-    tally.add_vote(1, Vote { repair_round: 2, ..create_vote(create_result(-1.0)) });
+    tally.add_vote(1, Vote { repair_round: 2, ..create_vote(create_result(-1.0)) }, true);
     assert_eq!((tally.candidates.len(), tally.get_repair_round()), (MAX_VOTES_PER_FRAME + 1, 2));
 }
 
@@ -86,7 +88,7 @@ fn f1_channel_is_excluded_only_if_both_others_agree_on_another_result_of_its_inp
     ] {
         for suspect in 0..3 {
             let (mut tally, mut exclusions) = (Tally::default(), Exclusions::default());
-            (0..3).for_each(|index| tally.add_vote((suspect + index) % 3, create_vote(records[index].clone())));
+            (0..3).for_each(|index| tally.add_vote((suspect + index) % 3, create_vote(records[index].clone()), true));
             exclusions.judge_frame(&tally, &mut Default::default());
             let excluded: Vec<_> = (0..3).filter(|&channel| exclusions.is_excluded(channel)).collect();
             assert_eq!(excluded, is_excluded.then_some(suspect).as_slice());

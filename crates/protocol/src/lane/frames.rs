@@ -20,6 +20,8 @@ const FLOOR_ANSWER_TIMEOUT_NS: i64 = 10 * FRAME_NS;
 pub struct UsedFrames {
     /// Every frame up to this one is applied or marked missed. `None` if no flight record tells what an earlier boot did.
     marked_through: Option<Frame>,
+    /// The first of the missed frames whose marks wait for a clock round.
+    first_unrecorded: Option<Frame>,
     /// The first frame in which no earlier boot can have acted, by the clock after that many jumps.
     first_frame: Option<(Frame, u8)>,
     /// The last frame that can have been used when the surface had fenced the earlier boots.
@@ -70,7 +72,7 @@ impl UsedFrames {
             Err(Refusal::Starting)
         } else if frame < clock.get_frame() || frame <= self.get_marked_through() || clock.is_prolonged(frame) {
             Err(Refusal::Late)
-        } else if frame > clock.get_frame() || context.is_sender_ahead() {
+        } else if frame > clock.get_frame() || context.can_queue_hide_lead() {
             // If the sender's clock is right and this one is behind, the deadline may have passed.
             Err(Refusal::Early)
         } else {
@@ -81,17 +83,30 @@ impl UsedFrames {
     pub fn mark_applied(&mut self, frame: Frame, context: &mut Context) {
         // Two channels are in this frame, so it has begun even if the clock is unverified.
         self.mark_missed_before(frame, context);
+        self.record_missed_frames(context);
         self.marked_through = Some(frame);
     }
 
     /// Returns whether there was a frame to mark.
+    ///
+    /// During a pause the slot may have moved to a lane that has used those frames. So their marks are recorded only after
+    /// the next clock round, which the computers answer only under the keys of the current slot.
     pub fn mark_missed_before(&mut self, frame: Frame, context: &mut Context) -> bool {
-        let Some(first) = self.marked_through.map(|marked| marked + 1).filter(|&first| first < frame) else {
-            return false;
-        };
-        context.record_event(Event::Missed { frame: first, count: frame.count_since(first) });
-        self.marked_through = Some(frame - 1);
-        true
+        let first = self.marked_through.map(|marked| marked + 1).filter(|&first| first < frame);
+        if first.is_some() {
+            (self.first_unrecorded, self.marked_through) = (self.first_unrecorded.or(first), Some(frame - 1));
+        }
+        if context.get_clock().get_certain_frame() == context.get_frame() {
+            self.record_missed_frames(context);
+        }
+        first.is_some()
+    }
+
+    pub fn record_missed_frames(&mut self, context: &mut Context) {
+        if let Some(first) = self.first_unrecorded.take() {
+            let frame = self.get_marked_through() + 1;
+            context.record_event(Event::Missed { frame: first, count: frame.count_since(first) });
+        }
     }
 
     /// No frame number is used twice, and waiting for a clock that restarted far behind could take hours.

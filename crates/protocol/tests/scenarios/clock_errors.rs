@@ -361,3 +361,40 @@ fn actuator_whose_probes_get_no_reply_still_executes_within_the_window() {
     aircraft.release_cargo("drop");
     aircraft.wait_for_state("drop", CommandState::Executed, 4);
 }
+
+/// Restarts `process` with a wall clock that is 10 ms behind, and delays each datagram to it by 12 ms, as on a starved host.
+/// Returns how far its frame clock is behind the aircraft's after 10 s.
+fn measure_starved_lag_ns(aircraft: &mut Aircraft, process: Process) -> i64 {
+    aircraft
+        .rewrite_packets(move |packet| packet.delay_ns += i64::from(packet.receiver == process) * 12 * MILLISECOND_NS);
+    aircraft.get_host(process).wall_clock_error_ns = -10 * MILLISECOND_NS;
+    aircraft.restart_process(process, Disk::Keep);
+    aircraft.run_frames(500);
+    let find_lag_ns = |_| {
+        aircraft.traffic.clear();
+        aircraft.run_for(MILLISECOND_NS / 10);
+        let is_own = |packet: &&Packet| packet.sender == process && !matches!(packet.message, Message::Heartbeat(_));
+        Some(aircraft.get_frame_time_ns() - aircraft.traffic.iter().find(is_own)?.sent_ns)
+    };
+    (0..100_000).find_map(find_lag_ns).expect("the process sends a datagram within 10 s")
+}
+
+#[test]
+#[should_panic(expected = "bug 800: ")]
+fn p4_channel_on_a_starved_host_has_the_time_of_the_other_computers() {
+    let lag_ns = measure_starved_lag_ns(&mut Aircraft::start_with_lanes(), CHANNEL_C);
+    assert!(lag_ns.abs() <= 4 * MILLISECOND_NS, "bug 800: the channel's clock is {lag_ns} ns behind");
+}
+
+#[test]
+#[should_panic(expected = "bug 761: ")]
+fn p4_no_sample_precedes_its_frame_at_a_starved_lane() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    let lag_ns = measure_starved_lag_ns(&mut aircraft, Process::LANES[2]);
+    let last_frame = find_last_sample(&aircraft);
+    while find_last_sample(&aircraft) == last_frame {
+        aircraft.run_for(MILLISECOND_NS / 10);
+    }
+    let lead_ns = find_last_sample(&aircraft).unwrap().get_start_ns() - (aircraft.get_frame_time_ns() - lag_ns);
+    assert!(lead_ns <= 4 * MILLISECOND_NS, "bug 761: the sample precedes its frame at the lane by {lead_ns} ns");
+}

@@ -112,3 +112,39 @@ fn restarted_channels_do_not_fly_on_a_frozen_sample_alone() {
     drop_other_samples(&mut aircraft);
     aircraft.wait_until(20, |aircraft| aircraft.is_flying());
 }
+
+/// Bug 1276.
+#[test]
+fn short_return_of_the_other_sensors_does_not_resume_flight_on_a_frozen_sample() {
+    for (has_restart, return_frames) in [(false, 5), (true, 5), (false, 9), (true, 9)] {
+        let mut aircraft = Aircraft::start_flying();
+        let set_faults = |aircraft: &mut Aircraft, are_others_silent: bool| {
+            aircraft.clear_filters();
+            aircraft.rewrite_packets(|packet| {
+                if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
+                    sample.values.fill(1.0);
+                    *sample = Sample::new(get_keys(SENSOR), sample.frame, sample.values.clone());
+                }
+            });
+            aircraft.drop_packets(move |packet| {
+                are_others_silent && packet.sender != SENSOR && matches!(packet.message, Message::Sample(_))
+            });
+        };
+        set_faults(&mut aircraft, false);
+        assert_eq!(aircraft.run_frames(50), 0);
+        set_faults(&mut aircraft, true);
+        aircraft.run_frames(50);
+        for channel in Process::CHANNELS.into_iter().filter(|_| has_restart) {
+            aircraft.restart_process(channel, Disk::Empty);
+            aircraft.run_frames(50);
+        }
+        set_faults(&mut aircraft, false);
+        assert!(aircraft.run_frames(return_frames) < return_frames as usize, "no reset was chosen");
+        set_faults(&mut aircraft, true);
+        aircraft.run_frames(1);
+        assert_eq!(aircraft.run_frames(100), 100, "has_restart {has_restart}, return_frames {return_frames}");
+        set_faults(&mut aircraft, false);
+        aircraft.run_frames(20);
+        assert_eq!(aircraft.run_frames(100), 0, "has_restart {has_restart}, return_frames {return_frames}");
+    }
+}

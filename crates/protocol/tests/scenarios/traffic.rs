@@ -44,13 +44,20 @@ fn measure_datagram_rate(aircraft: &mut Aircraft, frame_count: u64) -> f64 {
 
 #[test]
 fn frame_takes_under_16_wakeups_and_21_datagrams_between_machines() {
-    let Aircraft { world, script } = &mut start_on_machines();
-    let (end_ns, mut wakeup_count) = (world.get_now_ns() + 400 * FRAME_NS, 0);
+    let mut aircraft = start_on_machines();
+    let offset_ns = aircraft.get_frame_time_ns() - aircraft.world.get_now_ns();
+    let Aircraft { world, script } = &mut aircraft;
+    let (end_ns, mut wakeup_count, mut early_read_count) = (world.get_now_ns() + 400 * FRAME_NS, 0, 0);
     while let Some((time_ns, step)) = world.find_next_step().filter(|&(time_ns, _)| time_ns <= end_ns) {
-        wakeup_count += usize::from(matches!(step, Step::Wakeup(process) if process.is_onboard()));
+        // Besides those, each channel reads its background socket 2 ms before a frame, by its own clock (bug 1411).
+        let is_early_read = matches!(step, Step::Wakeup(process) if Process::CHANNELS.contains(&process))
+            && (17..19).contains(&((time_ns + offset_ns) % FRAME_NS / MILLISECOND_NS));
+        early_read_count += usize::from(is_early_read);
+        wakeup_count += usize::from(matches!(step, Step::Wakeup(process) if process.is_onboard()) && !is_early_read);
         world.advance_time(time_ns, script);
         world.take_step(step, script);
     }
+    assert!(early_read_count <= 3 * 400, "{early_read_count} reads before 400 frames");
     assert!((11 * 400..16 * 400).contains(&wakeup_count), "{wakeup_count} wake-ups in 400 frames");
     let datagram_rate = measure_datagram_rate(&mut start_on_machines(), 400);
     assert!((19.0..21.0).contains(&datagram_rate), "{datagram_rate} datagrams in a frame");
@@ -106,6 +113,74 @@ fn p4_early_sample_is_refused_although_it_is_read_in_its_frame() {
     }
 }
 
+/// Returns an aircraft in mid-frame whose wall clocks step back while each datagram is in a queue, and whose frame clocks
+/// are not corrected.
+fn start_with_wall_clock_steps() -> Aircraft {
+    let mut aircraft = start_on_machines();
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::ClockHint | Message::ClockReply { .. }));
+    for process in Topology::THREE_LANES.iter_onboard() {
+        aircraft.get_host(process).queue_time_error_ns = -FRAME_NS;
+    }
+    aircraft.run_for(FRAME_NS + FRAME_NS / 2 - aircraft.get_frame_time_ns() % FRAME_NS);
+    aircraft.traffic.clear();
+    aircraft.history.events.clear();
+    aircraft
+}
+
+/// Bug 1411.
+#[test]
+fn p4_step_of_the_wall_clock_hides_no_early_sample() {
+    for (sensor_index, lead_ms) in [(0, 8), (1, 6), (2, 5)] {
+        let mut aircraft = start_with_wall_clock_steps();
+        aircraft.step_clock(Process::SENSORS[sensor_index], lead_ms * MILLISECOND_NS);
+        assert_eq!(aircraft.run_frames(5), 0);
+        let has_early_sample = |packet: &Packet| matches!(&packet.message, Message::Vote(vote) if vote.record.inputs.samples.has_sensor(sensor_index));
+        assert!(!aircraft.traffic.iter().any(has_early_sample), "sensor_index {sensor_index}");
+    }
+}
+
+/// Bug 1411.
+#[test]
+fn p4_step_of_the_wall_clock_hides_no_lag_from_a_receiver_whose_trigger_is_lost() {
+    for (trigger, receiver) in [(CHANNEL_A, Process::CONTROLLERS[0]), (Process::CONTROLLERS[0], LANES[0])] {
+        let mut aircraft = start_with_wall_clock_steps();
+        aircraft.drop_packets(move |packet| (packet.sender, packet.receiver) == (trigger, receiver));
+        aircraft.step_clock(receiver, -8 * MILLISECOND_NS);
+        assert_eq!(aircraft.run_frames(3), 0);
+        let is_output = |(process, event): &(Process, Event)| {
+            *process == receiver && matches!(event, Event::Sent { .. } | Event::Applied { .. })
+        };
+        assert!(!aircraft.history.events.iter().any(is_output), "{receiver}");
+    }
+}
+
+/// Gives each channel another sample of `sensor:2` in every frame that is a multiple of `period_frames`, which takes a repair.
+fn equivocate_samples(aircraft: &mut Aircraft, period_frames: u64) {
+    aircraft.rewrite_packets(move |packet| {
+        let (sensor, index) = (Process::SENSORS[2], packet.receiver.get_index());
+        if let (true, Message::Sample(sample)) = (packet.sender == sensor, &mut packet.message)
+            && sample.frame.0.is_multiple_of(period_frames)
+        {
+            let values = sample.values.iter().map(|value| value + 0.01 * index as f32).collect();
+            let Sample { tags, values, frame } =
+                Sample::new(get_topology_keys(Topology::THREE_LANES, sensor), sample.frame, values);
+            let tags = std::array::from_fn(|other| if other == index { tags[index] } else { Tag::default() });
+            *sample = Sample { frame, values, tags };
+        }
+    })
+}
+
+/// Bug 1480, with symptoms that are further apart than the window in which a second one opens the paths.
+#[test]
+fn sensor_that_needs_a_repair_in_every_fifth_or_sixth_frame_costs_no_frame() {
+    for period_frames in [5, 6] {
+        let mut aircraft = start_on_machines();
+        equivocate_samples(&mut aircraft, period_frames);
+        assert_eq!(aircraft.run_frames(1500), 0, "period_frames {period_frames}");
+        assert!(aircraft.history.count_notes(Note::RepairRequested) > 100, "period_frames {period_frames}");
+    }
+}
+
 #[test]
 fn p5_channel_whose_clock_is_ahead_rejoins_although_its_input_seems_late() {
     let mut aircraft = start_on_machines();
@@ -113,6 +188,18 @@ fn p5_channel_whose_clock_is_ahead_rejoins_although_its_input_seems_late() {
     aircraft.run_frames(20);
     aircraft.kill_process(CHANNEL_B);
     assert_eq!(aircraft.run_frames(50), 0);
+}
+
+/// Bug 1481. A controller of an earlier build doesn't wake for that socket.
+#[test]
+fn only_controller_needs_no_background_datagram() {
+    let mut aircraft = start_on_machines();
+    aircraft.kill_process(Process::CONTROLLERS[1]);
+    aircraft.run_frames(100);
+    aircraft.history.events.clear();
+    aircraft
+        .drop_packets(|packet| matches!(packet.message, Message::Vote(_)) && packet.class == TrafficClass::Background);
+    assert_eq!((aircraft.run_frames(500), aircraft.history.count_notes(Note::RepairRequested)), (0, 0));
 }
 
 /// An earlier release doesn't bind that socket.
@@ -135,18 +222,7 @@ fn lasting_fault_is_masked_also_after_an_outage_has_filled_the_buckets() {
             let senders = [Process::CONTROLLERS[0], LANES[1]];
             aircraft.drop_packets(move |packet| senders.contains(&packet.sender) && LANES.contains(&packet.receiver));
         },
-        |aircraft| {
-            aircraft.rewrite_packets(|packet| {
-                let (sensor, index) = (Process::SENSORS[2], packet.receiver.get_index());
-                if let (true, Message::Sample(sample)) = (packet.sender == sensor, &mut packet.message) {
-                    let values = sample.values.iter().map(|value| value + 0.01 * index as f32).collect();
-                    let Sample { tags, values, frame } =
-                        Sample::new(get_topology_keys(Topology::THREE_LANES, sensor), sample.frame, values);
-                    let tags = std::array::from_fn(|other| if other == index { tags[index] } else { Tag::default() });
-                    *sample = Sample { frame, values, tags };
-                }
-            })
-        },
+        |aircraft| equivocate_samples(aircraft, 1),
     ];
     for (fault_index, start_fault) in faults.into_iter().enumerate() {
         for outage_frames in [0, 200] {

@@ -54,7 +54,7 @@ impl EarlyArrivals {
     /// Passes `node` the datagrams that are due, and polls it.
     pub fn poll_node(&mut self, node: &mut impl Node, host_ns: i64, outbox: &mut Outbox) -> Wakeup {
         while let Some(datagram) = self.background.pop_due(host_ns) {
-            node.handle_queued_datagram(host_ns, host_ns - datagram.due_ns, &datagram.bytes, outbox);
+            node.handle_queued_datagram(host_ns, Some(host_ns - datagram.due_ns), &datagram.bytes, outbox);
         }
         while let Some(datagram) = self.prompt.pop_due(host_ns) {
             node.handle_datagram(host_ns, &datagram.bytes, outbox);

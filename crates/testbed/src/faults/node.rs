@@ -134,10 +134,10 @@ impl<N: Node> FaultyNode<N> {
 
 impl<N: Node> Node for FaultyNode<N> {
     fn handle_datagram(&mut self, host_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
-        self.handle_queued_datagram(host_ns, 0, datagram, outbox);
+        self.handle_queued_datagram(host_ns, None, datagram, outbox);
     }
 
-    fn handle_queued_datagram(&mut self, host_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+    fn handle_queued_datagram(&mut self, host_ns: i64, queued_ns: Option<i64>, datagram: &[u8], outbox: &mut Outbox) {
         let blocked = self.state.blocked_senders;
         if !blocked.is_empty() && peek_header(datagram).is_some_and(|header| blocked.has_any(header.sender)) {
             self.counters.dropped_datagrams += 1;

@@ -109,10 +109,10 @@ impl<N: Node> ScenarioNode<N> {
 
 impl<N: Node> Node for ScenarioNode<N> {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
-        self.handle_queued_datagram(now_ns, 0, datagram, outbox);
+        self.handle_queued_datagram(now_ns, None, datagram, outbox);
     }
 
-    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+    fn handle_queued_datagram(&mut self, now_ns: i64, queued_ns: Option<i64>, datagram: &[u8], outbox: &mut Outbox) {
         if !self.arrivals.hold_datagram(datagram) {
             self.refresh_faults(now_ns).handle_queued_datagram(now_ns, queued_ns, datagram, outbox);
         }
