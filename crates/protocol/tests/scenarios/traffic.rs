@@ -142,16 +142,19 @@ fn p4_step_of_the_wall_clock_hides_no_early_sample() {
 /// Bug 1411.
 #[test]
 fn p4_step_of_the_wall_clock_hides_no_lag_from_a_receiver_whose_trigger_is_lost() {
-    for (trigger, receiver) in [(CHANNEL_A, Process::CONTROLLERS[0]), (Process::CONTROLLERS[0], LANES[0])] {
+    let has_output = |(trigger, receiver): (Process, Process)| {
         let mut aircraft = start_with_wall_clock_steps();
         aircraft.drop_packets(move |packet| (packet.sender, packet.receiver) == (trigger, receiver));
+        // The receiver's clock stays past its last wake-up, so it can't detect the step.
+        aircraft.run_for(9 * MILLISECOND_NS);
         aircraft.step_clock(receiver, -8 * MILLISECOND_NS);
         assert_eq!(aircraft.run_frames(3), 0);
         let is_output = |(process, event): &(Process, Event)| {
             *process == receiver && matches!(event, Event::Sent { .. } | Event::Applied { .. })
         };
-        assert!(!aircraft.history.events.iter().any(is_output), "{receiver}");
-    }
+        aircraft.history.events.iter().any(is_output)
+    };
+    assert_eq!([(CHANNEL_A, Process::CONTROLLERS[0]), (Process::CONTROLLERS[0], LANES[0])].map(has_output), [false; 2]);
 }
 
 /// Gives each channel another sample of `sensor:2` in every frame that is a multiple of `period_frames`, which takes a repair.
