@@ -19,8 +19,8 @@ The timestamp remains only in the estimate of congestion, on which requests depe
 **Rejected.** Discarding the timestamps after a change of the two clocks' difference costs nothing, but keeps the wall clock in the decision. A read before the frame in all seven receivers would cost 7 wake-ups.
 The order of a timer and the socket in an `epoll` list would need none, but the previous frame's exchange always precedes the timer.
 
-**Test.** `p4_step_of_the_wall_clock_hides_no_early_sample` and `p4_step_of_the_wall_clock_hides_no_lag_from_a_receiver_whose_trigger_is_lost`.
+**Test.** `p4_votes_from_the_queue_are_delivered_only_with_one_that_was_read_on_arrival`, `p4_step_of_the_wall_clock_hides_no_early_sample` and `p4_step_of_the_wall_clock_hides_no_lag_from_a_receiver_whose_trigger_is_lost`.
 
-**Cost.** With three lanes, 3 more wake-ups in a frame: 18.2 in the scripted scenario. Its test now bounds those three separately. A channel that is stalled from before that read until the frame begins judges its queue as after any pause.
+**Cost.** With three lanes, 3 more wake-ups in a frame: 18.2 in the scripted scenario. Its test now bounds those three separately, and the earlier limit of 16 in all is an expected failure of bug 663. A channel that is stalled from before that read until the frame begins judges its queue as after any pause.
 On 12 seeds of `busy-machines` with 12 aircraft, 192 of 144,000 frames were missed, against 208, and the p99 rose from 12.9 to 13.7 ms. On 8 seeds of `machine-down` none of 480,000 was, against 1.
 There the running lanes marked about 680 frames that the other two had applied, against about 20.

@@ -48,6 +48,19 @@ fn p4_vote_counts_neither_from_a_clock_that_is_ahead_nor_from_before_a_jump() {
     }
 }
 
+/// Bug 1411.
+#[test]
+fn p4_votes_from_the_queue_are_delivered_only_with_one_that_was_read_on_arrival() {
+    let ((mut controller, mut process), vote) = (start_controller(), Message::Vote(create_vote(create_result(0.0))));
+    for (channel, max_queued_ns, is_delivered) in [(1, FRAME_NS, false), (2, FRAME_NS, false), (0, 0, true)] {
+        let mut context = process.create_context();
+        context.max_queued_ns = max_queued_ns;
+        controller.handle_message(Process::CHANNELS[channel], vote.clone(), &mut context);
+        controller.poll(&mut context);
+        assert_eq!(!process.take_messages(Process::SURFACES).is_empty(), is_delivered, "channel {channel}");
+    }
+}
+
 #[test]
 fn p4_nothing_is_delivered_after_a_jump_past_a_floor_until_a_round_confirms_the_time() {
     for (has_round, delay_frames, is_delivered) in [(false, 0, false), (true, 2, true), (false, 10, true)] {

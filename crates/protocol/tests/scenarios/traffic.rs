@@ -42,8 +42,8 @@ fn measure_datagram_rate(aircraft: &mut Aircraft, frame_count: u64) -> f64 {
     aircraft.traffic.iter().filter(|packet| crosses_machines(packet, &machines)).count() as f64 / frame_count as f64
 }
 
-#[test]
-fn frame_takes_under_16_wakeups_and_21_datagrams_between_machines() {
+/// Returns the wake-ups of 400 frames without the channels' reads before a frame, and those reads.
+fn count_wakeups() -> (usize, usize) {
     let mut aircraft = start_on_machines();
     let offset_ns = aircraft.get_frame_time_ns() - aircraft.world.get_now_ns();
     let Aircraft { world, script } = &mut aircraft;
@@ -57,6 +57,20 @@ fn frame_takes_under_16_wakeups_and_21_datagrams_between_machines() {
         world.advance_time(time_ns, script);
         world.take_step(step, script);
     }
+    (wakeup_count, early_read_count)
+}
+
+#[test]
+#[should_panic(expected = "bug 663: ")]
+fn frame_takes_under_16_wakeups_with_the_reads_before_it() {
+    let (wakeup_count, early_read_count) = count_wakeups();
+    let total_count = wakeup_count + early_read_count;
+    assert!((11 * 400..16 * 400).contains(&total_count), "bug 663: {total_count} wake-ups in 400 frames");
+}
+
+#[test]
+fn frame_takes_under_16_wakeups_and_21_datagrams_between_machines() {
+    let (wakeup_count, early_read_count) = count_wakeups();
     assert!(early_read_count <= 3 * 400, "{early_read_count} reads before 400 frames");
     assert!((11 * 400..16 * 400).contains(&wakeup_count), "{wakeup_count} wake-ups in 400 frames");
     let datagram_rate = measure_datagram_rate(&mut start_on_machines(), 400);
