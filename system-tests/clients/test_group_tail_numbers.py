@@ -1,7 +1,5 @@
 """CLI-1: the exit code of a group's fuel cut depends only on the selected aircraft."""
 
-import pytest
-
 from launcher import CreateFleet, Topology, require_setup, wait_until
 
 TOPOLOGY = Topology(
@@ -14,7 +12,6 @@ TOPOLOGY = Topology(
 )
 
 
-@pytest.mark.open_bug(1653)
 def test_executed_fuel_cuts_exit_with_0_while_another_gateway_has_no_majority(start_fleet: CreateFleet) -> None:
     """The second gateway serves both aircraft."""
     fleet = start_fleet(TOPOLOGY)

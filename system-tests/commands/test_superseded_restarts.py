@@ -42,7 +42,6 @@ def test_restart_at_the_end_of_a_long_batch_does_not_undo_a_later_fuel_cut(start
     assert restart["state"] != "executed" or restart["position"] < cut.body["position"]
 
 
-@pytest.mark.open_bug(1655)
 def test_expired_fuel_cut_supersedes_no_restart(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology())
     with ThreadPoolExecutor(1) as executor:

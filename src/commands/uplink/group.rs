@@ -134,7 +134,12 @@ fn select_aircraft(
     let mut selected = BTreeSet::new();
     for name in &tail_numbers {
         let mut results = gateways.iter().map(|gateway| resolve_aircraft(&gateway.client, name, deadline));
-        let result = results.find(|result| !matches!(result, Err(ClientError::Status { status: 404, .. })));
+        // One attempt at each comes first, so that an unavailable gateway hides no other's aircraft.
+        let prompt_result =
+            gateways.iter().find_map(|gateway| resolve_aircraft(&gateway.client, name, Instant::now()).ok());
+        let result = prompt_result
+            .map(Ok)
+            .or_else(|| results.find(|result| !matches!(result, Err(ClientError::Status { status: 404, .. }))));
         selected.insert(result.ok_or_else(|| describe_absence(name.to_string()))??);
     }
     // A replica's list can be behind, so it does not show that an aircraft is absent.

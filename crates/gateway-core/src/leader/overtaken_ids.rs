@@ -44,7 +44,10 @@ impl<R: Requester> Leader<R> {
         arrival_ns: i64,
     ) {
         let (action, mut new_ids) = (request.spec.action, request.batch_order.overtaken_ids.clone());
-        if CommandAction::iter_all().any(|earlier| action.supersedes(earlier)) {
+        let has_expired = request
+            .issued_at_ms
+            .is_some_and(|issued_at_ms| issued_at_ms + u64::from(request.ttl_ms) <= request.received_at_ms);
+        if !has_expired && CommandAction::iter_all().any(|earlier| action.supersedes(earlier)) {
             // The uplink orders a dated one by its issue time.
             let is_superseded =
                 |earlier: &&SubmitRequest| earlier.issued_at_ms.is_none() && action.supersedes(earlier.spec.action);
