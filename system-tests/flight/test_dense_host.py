@@ -57,6 +57,13 @@ def list_suspended_aircraft(fleet: Fleet) -> list[int]:
     return [aircraft for host in hosts for aircraft in host["suspended_aircraft"]]
 
 
+def is_accepting_commands(fleet: Fleet) -> bool:
+    """The gateway answers 503 until it has a current status of every aircraft."""
+    reply = fleet.api.send_request("GET", "/v1/aircraft")
+    require_setup(reply.status in (200, 503), f"GET /v1/aircraft: {reply}")
+    return reply.status == 200 and all(status["accepts_commands"] for status in reply.body["aircraft"])
+
+
 def read_counters(fleet: Fleet) -> dict[str, int]:
     """Stops the fleet, and checks its record."""
     result = fleet.check_records()
@@ -76,11 +83,7 @@ def test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute(create_
     fleet = start_on_one_core(create_fleet, Topology(aircraft_count=90, lane_count=3))
     wait_until(lambda: "aircraft flying after" in fleet.machines[0].read_log(), "each aircraft has flown", 90)
     wait_until(lambda: list_suspended_aircraft(fleet), "the gateway lists suspended aircraft", 30)
-    wait_until(
-        lambda: all(status["accepts_commands"] for status in fleet.api.get_json("/v1/aircraft")["aircraft"]),
-        "the gateway accepts commands",
-        30,
-    )
+    wait_until(lambda: is_accepting_commands(fleet), "the gateway accepts commands", 30)
     assert cut_all_fuel(fleet, 90, 0.1) == ["executed"] * 90
     fleet.api.execute_command("turn", "set-heading", value=10)
     assert read_counters(fleet)["suspended_processes"] > 0
