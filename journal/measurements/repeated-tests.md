@@ -115,3 +115,26 @@ It ran on the merged branches of the work after 8fe79262, before and after they 
 | `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute` | 1 of 2, and a full CI run | An aircraft was suspended after only one of its lanes had applied an output. Fixed before it landed; not seen in 22 later runs. |
 | The same test | 1 of 8 | It sent a request before the gateway listened. It now waits. |
 | `p1_vote_whose_tag_only_one_lane_accepts_costs_no_frame` | 1 of 2 | Not traced. It failed on an early state of the triggers, and passed after the test was changed to delay each controller's second valid vote. |
+
+## A fourth series, during the fixes after 35fa57b0
+
+It ran on six states of the merged branches, two tests at a time with two cores each, beside a load average of 18 to 394. Nothing was injected. The longest fsync beside them took 0.9 s, measured during the last two thirds.
+There were 580 runs of 113 jobs, and 3 failed. Most jobs ran at most six times, and the tests of the last fixes not at all.
+
+| Jobs | Runs | Failed |
+|---|---|---|
+| `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute`: 6 on 35fa57b0, the others with the changed shedding | 24 | 0 |
+| `test_run_performs_changes…`, the three cases of `test_stalled_disk…`, `test_power_cuts_of_three_machines…`, the rolling restart and host_loss.rs, on 35fa57b0 | 4 each | 0 |
+| `test_rollout_costs_no_frame`, which CI omits | 4 | 1 |
+| The six strict expected failures of 35fa57b0 | 3 each | 0 |
+| The two tests that failed in the full CI run, below | 4 each | 0 |
+| The system tests that are new or changed since 35fa57b0 | 498 | 2 |
+
+| Test | Failed | Cause |
+|---|---|---|
+| `test_rollout_costs_no_frame` | 1 of 4 | A core stalled for 21 ms in the missed frame, 2 s before the deployment's first step. |
+| `test_group_fuel_cut_reaches_the_aircraft_of_a_working_gateway[3-0,1]` | 1 of 3 | It passed as a strict expected failure, probably because the last replica still led. The test now waits until that one has no leader. |
+| The same test, `[3-all]` | 1 of 3 | A read got 503, "can't write its journal". That replica's log was not written for 3 s, and the concurrent test took 5 s longer than otherwise, so by inference the disk stalled. Unchanged. |
+| `test_commands_after_a_failed_fsync_are_durable[1]` | a full CI run | These repeats saturated both of its cores at real-time priority. It missed 608 frames, and its setpoint was `lost` after the journal had recovered (bug 763). The reason wrongly suggested the control law. Unchanged. |
+| `test_added_aircraft_takes_commands_and_keeps_them_after_a_restart` | the same run | The same cores and load. After its restart it missed about 90% of the frames, and was in the safe state. Unchanged. |
+| `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute` | 4 of 12 in other runs under load, during the work on shedding | In one, the wait for a gateway that accepts commands ended at a 503, "no current status". It now continues, with the same timeout. The other three were not traced. |
