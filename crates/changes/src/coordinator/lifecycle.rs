@@ -419,6 +419,13 @@ impl Coordinator {
         task: Task,
         changed: ProcessSet,
     ) -> Result<(), String> {
+        // A moved controller starts with an empty log, and its old one may have the only copy of a record.
+        let controllers = changed & ProcessSet::CONTROLLERS;
+        if check.select_unhealthy(controllers, i64::MIN) != controllers
+            && check.view.is_fetching_records(check.aircraft)
+        {
+            return Err("the gateway is reading the controllers' logs".into());
+        }
         let examined = match task.goal {
             Goal::Deploy(_) | Goal::Park { .. } if changed.is_empty() => ProcessSet::default(),
             // The restart may be that of a release which doesn't work.

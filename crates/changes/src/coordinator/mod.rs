@@ -42,6 +42,11 @@ pub trait FleetView {
         false
     }
 
+    /// Returns whether the gateway may still need records from the aircraft's controllers, and is getting them.
+    fn is_fetching_records(&self, _aircraft: u32) -> bool {
+        false
+    }
+
     /// Returns the ID in the process's latest heartbeat.
     fn get_pid(&self, _aircraft: u32, _process: Process) -> Option<u32> {
         None

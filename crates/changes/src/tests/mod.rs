@@ -69,6 +69,25 @@ fn step_waits_while_another_host_of_the_aircraft_is_down() {
     assert!(!world.is_host_used(0) && !world.is_host_used(1));
 }
 
+/// Bug 1670.
+#[test]
+fn p2_running_controller_moves_only_after_the_gateway_has_read_its_log() {
+    for is_down in [false, true] {
+        let mut world = World::new(1, 8);
+        let get_host =
+            |world: &World| world.coordinator.get_configurations()[&0].get_slot(Process::CONTROLLERS[0]).host_index;
+        let host_index = get_host(&world);
+        world.hosts.is_fetching_records = true;
+        world.hosts.down.extend(is_down.then_some(host_index));
+        world.submit_change("drain", Change::Drain { host_index }).unwrap();
+        world.run_for(100);
+        assert_eq!(get_host(&world) != host_index, is_down);
+        world.hosts.is_fetching_records = false;
+        world.finish_changes();
+        assert_ne!(get_host(&world), host_index);
+    }
+}
+
 #[test]
 fn processes_return_if_their_new_host_dies_after_the_fence() {
     let mut world = World::new(1, 8);

@@ -77,6 +77,7 @@ pub struct Hosts {
     pub installed: BTreeMap<(usize, u32), Configuration>,
     pub down: BTreeSet<usize>,
     pub has_open_commands: bool,
+    pub is_fetching_records: bool,
     /// No channel that runs it is healthy.
     pub broken_release: Option<Release>,
     /// A controller that has moved or has a release is `starting`.
@@ -102,6 +103,10 @@ impl FleetView for Hosts {
         self.are_controllers_catching_up
             && Process::CONTROLLERS.contains(&process)
             && self.installed.get(&(GATEWAY_HOST, aircraft)).is_some_and(has_restarted)
+    }
+
+    fn is_fetching_records(&self, _: u32) -> bool {
+        self.is_fetching_records
     }
 
     fn has_open_commands(&self, _: u32) -> bool {

@@ -262,6 +262,11 @@ impl FleetView for LeaderView<'_> {
         self.find_heartbeat_ns(aircraft, process, Health::Starting).is_some()
     }
 
+    fn is_fetching_records(&self, aircraft: u32) -> bool {
+        let latest = self.service.gateway.find_latest_status(aircraft);
+        latest.is_some_and(|latest| latest.status.gaps.iter().any(|gap| gap.is_progressing))
+    }
+
     fn get_pid(&self, aircraft: u32, process: Process) -> Option<u32> {
         let latest = self.service.gateway.find_latest_status(aircraft)?;
         latest.status.processes.iter().find(|other| other.process == process)?.pid

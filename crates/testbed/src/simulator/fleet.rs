@@ -28,6 +28,7 @@ pub(super) struct AircraftUpdate {
     pub heartbeat_ages_ns: [Option<i64>; Process::PEER_COUNT],
     pub lateness_samples: [Option<LatenessSample>; 3],
     pub are_replicas_current: bool,
+    pub is_fetching_records: bool,
 }
 
 #[derive(Default)]

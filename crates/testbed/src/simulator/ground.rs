@@ -24,6 +24,10 @@ impl FleetView for View<'_> {
         Some(self.now_ns - self.updates.get(&aircraft)?.heartbeat_ages_ns[process.get_index()]?)
     }
 
+    fn is_fetching_records(&self, aircraft: u32) -> bool {
+        self.updates.get(&aircraft).is_some_and(|update| update.is_fetching_records)
+    }
+
     fn get_lateness_samples(&self, aircraft: u32) -> [Option<LatenessSample>; 3] {
         self.updates.get(&aircraft).map_or([None; 3], |update| update.lateness_samples)
     }

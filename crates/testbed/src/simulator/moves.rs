@@ -60,6 +60,7 @@ impl Flight<'_, '_> {
         if let Some((uplink, local_ns)) = world.get_uplink().filter(|_| !is_paused) {
             let status = uplink.get_status(local_ns);
             (update.is_gateway_running, update.lateness_samples) = (true, status.lateness_samples);
+            update.is_fetching_records = status.gaps.iter().any(|gap| gap.is_progressing);
             for healthy in status.processes.iter().filter(|process| process.health == Health::Healthy) {
                 update.heartbeat_ages_ns[healthy.process.get_index()] = healthy.age_ns;
             }
