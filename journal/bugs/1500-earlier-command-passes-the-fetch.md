@@ -14,6 +14,6 @@
 
 **Cost.** Such a command gets 503 if the recovery takes over 5 s.
 
-**Limit.** It is accepted once the recovery has made no progress for 3 s, or if the wall clock has stepped back across the start.
+**Limit.** It is accepted if the wall clock has stepped back across the start.
 
 **Test.** `system-tests/recovery/test_issue_order.py`, which failed before the fix.

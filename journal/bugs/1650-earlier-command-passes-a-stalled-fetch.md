@@ -1,4 +1,4 @@
-# An earlier engine restart undoes a forgotten fuel cut after an outage of the ground link (open)
+# An earlier engine restart undoes a forgotten fuel cut after an outage of the ground link
 
 **Found by.** An independent test of the fix of [bug 1500](1500-earlier-command-passes-the-fetch.md).
 
@@ -7,5 +7,9 @@
 **Effect.** The restart executes, and reopens the valve. An earlier setpoint likewise undoes a later one. Both the outage and the round trip are needed: with 2 s, or with 40 ms, the restart is `refused`.
 
 **Cause.** `may_lack_replacement` (`crates/gateway-core/src/leader/gaps.rs`) holds the command only while the gap is progressing, which ends 3 s after the start. When the link returns, the aircraft is heard before the fetch has advanced.
+
+**Fix.** Any gap holds the command, so no timeout decides it.
+
+**Cost.** While a gap lasts, a setpoint or a restart that is dated before the gateway's start gets 503. A newly issued one still passes.
 
 **Test.** `system-tests/recovery/test_issue_order_after_outage.py`.

@@ -8,7 +8,7 @@ import pytest
 from launcher import CreateFleet, Topology
 
 
-@pytest.mark.parametrize("delay_s", [8, pytest.param(0, marks=[pytest.mark.open_bug(1647), pytest.mark.intermittent])])
+@pytest.mark.parametrize("delay_s", [8, 0])
 def test_retirement_after_an_addition_and_a_transfer_leaves_no_gap(start_fleet: CreateFleet, delay_s: int) -> None:
     fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=2, gateway_count=2))
     topology, options = replace(fleet.topology, aircraft_count=3), ("--gateway", fleet.api.url)

@@ -13,7 +13,6 @@ GROUND_DELAY_S = 0.2
 OUTAGE_S = 4
 
 
-@pytest.mark.open_bug(1650)
 def test_earlier_restart_does_not_undo_a_fuel_cut_after_an_outage(
     physics: RecordingPhysics, start_fleet: CreateFleet
 ) -> None:

@@ -35,7 +35,7 @@ const FAILED_START_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
 const START_TIMEOUT_NS: i64 = 60_000 * MILLISECOND_NS;
 /// For a controller that is heard, and checks or copies its log. That grows with the aircraft's history.
 const CATCH_UP_TIMEOUT_NS: i64 = 3_600_000 * MILLISECOND_NS;
-/// How long a retirement waits for `unknown` commands. Some are never settled.
+/// How long a retirement waits for `unknown` commands, and for gaps that make no progress. Some are never settled.
 const SETTLEMENT_TIMEOUT_NS: i64 = 5000 * MILLISECOND_NS;
 /// Between two checks of an aircraft that waits, unless a report arrives.
 const CHECK_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
@@ -287,14 +287,15 @@ impl Coordinator {
 
     fn prepare_step(&mut self, check: Check, work: &mut AircraftWork, task: Task, step: &Step) -> Result<(), Wait> {
         if !is_running(&step.configuration) {
+            let is_unrecovered = self.inventory.unrecovered_aircraft.contains(&check.aircraft);
+            let mut may_settle =
+                || check.now_ns - *work.settlement_start_ns.get_or_insert(check.now_ns) < SETTLEMENT_TIMEOUT_NS;
             return if check.view.has_open_commands(check.aircraft) {
                 Err(Some("it has open commands".into()))
-            } else if check.view.has_unknown_commands(check.aircraft)
-                && check.now_ns - *work.settlement_start_ns.get_or_insert(check.now_ns) < SETTLEMENT_TIMEOUT_NS
-            {
+            } else if check.view.has_unknown_commands(check.aircraft) && may_settle() {
                 Err(Some("it has commands with an unknown outcome".into()))
-            } else if self.inventory.unrecovered_aircraft.contains(&check.aircraft)
-                && check.view.get_history_state(check.aircraft) != HistoryState::Incomplete
+            } else if is_unrecovered
+                && (check.view.get_history_state(check.aircraft) != HistoryState::Incomplete || may_settle())
             {
                 Err(Some("the gateway is fetching its commands".into()))
             } else {

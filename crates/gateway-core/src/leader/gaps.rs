@@ -62,16 +62,16 @@ impl<R: Requester> Leader<R> {
         }
     }
 
-    /// Returns whether a command that replaces `request`, and was issued later, may soon be fetched. Every command that
+    /// Returns whether a command that replaces `request`, and was issued later, may be in a gap. Every command that
     /// the journal has lost was issued before this epoch.
     pub(super) fn may_lack_replacement(&self, context: &Context<impl UplinkNode>, request: &SubmitRequest) -> bool {
         let epoch_age_ms = (context.now.monotonic_ns - self.config.epoch_start_ns) / MILLISECOND_NS;
         let epoch_start_ms = context.now.get_unix_ms().saturating_sub(epoch_age_ms as u64);
-        let is_recovering = |later: CommandAction| {
-            self.is_recovering(context, Some(Target { aircraft: request.aircraft, actuator: later.get_actuator() }))
+        let has_gap = |later: CommandAction| {
+            self.find_gap(context, Target { aircraft: request.aircraft, actuator: later.get_actuator() }).is_some()
         };
         request.issued_at_ms.is_some_and(|issued_at_ms| issued_at_ms < epoch_start_ms)
-            && CommandAction::iter_all().filter(|&later| is_replacement(later, request.spec.action)).any(is_recovering)
+            && CommandAction::iter_all().filter(|&later| is_replacement(later, request.spec.action)).any(has_gap)
     }
 
     /// Returns an aircraft other than that with `own_index` whose gap may hide an ID.

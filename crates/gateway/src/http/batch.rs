@@ -154,6 +154,9 @@ async fn submit_queue(
         let mut requests = Vec::from_iter(sequence.iter().map(|(_, request)| request.clone()));
         // A leader of an earlier build reads only the first request.
         requests[0].batch_order.overtaken_ids = failed_requests.list_overtaken_ids(sequence[0].0, &requests[0]);
+        if let Some((_, max_hold)) = &mut requests[0].batch_order.protective_waiter {
+            *max_hold = max_hold.saturating_sub(arrival_time.elapsed());
+        }
         let results = if is_single {
             vec![gateway.submit_request(requests.remove(0), &operator, arrival_time, &withdrawal).await]
         } else {
