@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from launcher import CreateFleet, Topology, require_setup
 from launcher.network import drop_packets
 
@@ -12,9 +10,8 @@ FAILOVER_COUNT = 3
 FALSE_REASONS = {"fewer than two channels are healthy", "its actuator is not running", "both controllers are down"}
 
 
-@pytest.mark.open_bug(1503)
-@pytest.mark.intermittent
 def test_command_that_expires_during_a_failover_does_not_blame_the_channels(start_fleet: CreateFleet) -> None:
+    """Bug 1503."""
     fleet = start_fleet(
         Topology(aircraft_count=AIRCRAFT_COUNT, onboard_count=5, ground_count=3, replica_count=3, is_routed=True)
     )

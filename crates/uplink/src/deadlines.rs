@@ -65,12 +65,13 @@ impl Uplink {
             None
         } else {
             let has_controller = Process::CONTROLLERS.iter().any(|&process| self.monitor.is_running(process, now_ns));
+            let is_connecting = self.monitor.is_first_contact_recent(now_ns);
             Some(match self.check_path(open.get_actuator(), now_ns) {
                 _ if open.record.deadline_cause == DeadlineCause::Stall => RejectionCause::Overtaken,
-                Err(cause) => cause,
-                Ok(_) if open.get_sent().is_none() => RejectionCause::ExpiredInQueue,
-                Ok(_) if has_controller => RejectionCause::Expired,
-                Ok(_) => RejectionCause::ControllersDown,
+                Err(cause) if !is_connecting || cause == RejectionCause::GatewayRestarted => cause,
+                _ if open.get_sent().is_none() => RejectionCause::ExpiredInQueue,
+                _ if has_controller || is_connecting => RejectionCause::Expired,
+                _ => RejectionCause::ControllersDown,
             })
         }
     }

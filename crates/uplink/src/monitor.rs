@@ -153,6 +153,11 @@ impl Monitor {
         self.peers.iter().flat_map(|peer| &peer.heard).any(|heard| now_ns - heard.received_ns < timeout_ns)
     }
 
+    /// Returns whether a running process may have yet to answer this boot, since the first one has only just done so.
+    pub fn is_first_contact_recent(&self, now_ns: i64) -> bool {
+        self.first_contact_ns.is_some_and(|contact_ns| now_ns - contact_ns < LINK_TIMEOUT_NS + self.allowance_ns)
+    }
+
     /// Returns the third-highest of the synchronized processes' `read_time_ns`, since one process may lie and another's
     /// clock may have stepped.
     fn select_time_ns(&self, now_ns: i64, read_time_ns: impl Fn(&Heard) -> i64) -> Option<i64> {
