@@ -8,8 +8,8 @@
 
 **Cause.** `may_lack_replacement` (`crates/gateway-core/src/leader/gaps.rs`) holds the command only while the gap is progressing, which ends 3 s after the start. When the link returns, the aircraft is heard before the fetch has advanced.
 
-**Fix.** Any gap holds the command, so no timeout decides it.
+**Fix.** A gap holds the command until it ends, or both controllers have answered that they lack the record. A first version held it behind that gap too, and seeds failed: a retry never got an outcome.
 
-**Cost.** While a gap lasts, a setpoint or a restart that is dated before the gateway's start gets 503. A newly issued one still passes.
+**Cost.** While such a gap lasts, a setpoint or a restart that is dated before the gateway's start gets 503. A newly issued one still passes.
 
 **Test.** `system-tests/recovery/test_issue_order_after_outage.py`.

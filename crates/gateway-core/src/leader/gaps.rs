@@ -5,7 +5,7 @@
 
 use gerrow_api::{AircraftEvent, ApiError, Command, EventKind};
 use gerrow_record::{CommandAction, CommandId};
-use gerrow_uplink::{Gap, is_replacement};
+use gerrow_uplink::{Gap, GapCause, is_replacement};
 
 use super::admission::{Attempt, HOLD_TIMEOUT_NS, HoldCause};
 use super::requests::Progress;
@@ -62,16 +62,18 @@ impl<R: Requester> Leader<R> {
         }
     }
 
-    /// Returns whether a command that replaces `request`, and was issued later, may be in a gap. Every command that
+    /// Returns whether a command that replaces `request`, and was issued later, may yet be fetched. Every command that
     /// the journal has lost was issued before this epoch.
     pub(super) fn may_lack_replacement(&self, context: &Context<impl UplinkNode>, request: &SubmitRequest) -> bool {
         let epoch_age_ms = (context.now.monotonic_ns - self.config.epoch_start_ns) / MILLISECOND_NS;
         let epoch_start_ms = context.now.get_unix_ms().saturating_sub(epoch_age_ms as u64);
-        let has_gap = |later: CommandAction| {
-            self.find_gap(context, Target { aircraft: request.aircraft, actuator: later.get_actuator() }).is_some()
+        let may_be_fetched = |later: CommandAction| {
+            let gap = self.find_gap(context, Target { aircraft: request.aircraft, actuator: later.get_actuator() });
+            // With this cause, a gap makes no progress only if both controllers lack the record.
+            gap.is_some_and(|gap| gap.is_progressing || !matches!(gap.cause, GapCause::RecordMissing { .. }))
         };
         request.issued_at_ms.is_some_and(|issued_at_ms| issued_at_ms < epoch_start_ms)
-            && CommandAction::iter_all().filter(|&later| is_replacement(later, request.spec.action)).any(has_gap)
+            && CommandAction::iter_all().filter(|&later| is_replacement(later, request.spec.action)).any(may_be_fetched)
     }
 
     /// Returns an aircraft other than that with `own_index` whose gap may hide an ID.
