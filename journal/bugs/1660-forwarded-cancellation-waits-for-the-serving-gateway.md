@@ -8,4 +8,8 @@
 
 **Cause.** `forward_to_command` in `crates/gateway/src/http/forwarding/commands.rs` sends the `DELETE` only after a `GET` has named the owner. A starting gateway holds the `GET` of an open command until it has resumed that command. `gerrow cancel` sends its `DELETE` first for that reason.
 
+**Fix.** The look-up that finds the command's gateway asks only for the stored row.
+
+**Cost.** None. A gateway of an earlier build ignores that preference.
+
 **Test.** `system-tests/gateway/test_cancellations_during_recovery.py`.

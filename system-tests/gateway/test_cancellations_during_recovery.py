@@ -9,7 +9,7 @@ from launcher import CreateFleet, Topology, require_setup, wait_until
 from launcher.network import drop_packets
 
 
-@pytest.mark.parametrize("scope", ["/gateways/1", pytest.param("", marks=pytest.mark.open_bug(1660))])
+@pytest.mark.parametrize("scope", ["/gateways/1", ""])
 def test_cancellation_does_not_wait_for_the_recovery_of_the_serving_gateway(
     start_fleet: CreateFleet, scope: str
 ) -> None:

@@ -207,10 +207,14 @@ async fn get_command(
     State(gateway): State<Gateway>,
     id: PathResult<String>,
     query: QueryResult<WaitQuery>,
+    headers: HeaderMap,
 ) -> Reply<Command> {
-    gateway
-        .wait_for_outcome(&parse_path_id(&id?)?, query?.get_timeout()?)
-        .await
+    let (id, timeout) = (parse_path_id(&id?)?, query?.get_timeout()?);
+    let result = match super::find_preference(&headers, forwarding::STORED_ROW_PREFERENCE) {
+        Some(_) => gateway.find_row(&id, None).await,
+        None => gateway.wait_for_outcome(&id, timeout).await,
+    };
+    result
         .map_err(|error| gateway.qualify_absent_id(error))
         .and_then(|command| gateway.check_row_owner(command))
         .map(Json)
@@ -252,8 +256,9 @@ async fn get_command_by_query(
     gateway: State<Gateway>,
     id: QueryResult<IdQuery>,
     query: QueryResult<WaitQuery>,
+    headers: HeaderMap,
 ) -> Reply<Command> {
-    get_command(gateway, Ok(Path(id?.0.id)), query).await
+    get_command(gateway, Ok(Path(id?.0.id)), query, headers).await
 }
 
 /// Cancel a command with any ID

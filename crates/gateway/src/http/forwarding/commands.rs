@@ -4,7 +4,7 @@ use std::future::ready;
 use std::pin::pin;
 
 use axum::extract::{FromRequestParts, Path};
-use axum::http::{Method, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::Response;
 use futures_util::future::FusedFuture;
 use futures_util::stream::FuturesUnordered;
@@ -25,6 +25,7 @@ impl Forwarder {
     pub(super) async fn forward_to_command(&self, request: BufferedRequest) -> Response {
         let mut lookup = request.clone().replace_parameter("wait_ms", None::<u64>);
         lookup.parts.method = Method::GET;
+        lookup.parts.headers.insert("prefer", HeaderValue::from_static(super::STORED_ROW_PREFERENCE));
         let lookup = &lookup;
         let look_up = |index| async move { (index, self.send_request(index, lookup.clone()).await) };
         let find_serving_peer = async {

@@ -35,6 +35,9 @@ use crate::operators::Authenticator;
 
 /// A path below it is answered by the gateway `index` alone.
 pub const SCOPED_ROUTE: &str = "/gateways/{index}/{*path}";
+/// Makes a look-up answer with the journal's row, which may be stale. A current state waits until a starting leader has
+/// resumed the command, and a cancellation must precede that.
+pub const STORED_ROW_PREFERENCE: &str = "gerrow-stored-row";
 const HISTORY_PATHS: [&str; 2] = ["/v1/commands", "/v1/history/events"];
 
 pub struct Forwarder {
