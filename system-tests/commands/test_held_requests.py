@@ -3,6 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from launcher import Api, CreateFleet, Json, Topology, require_setup, wait_until
 
 
@@ -63,3 +65,19 @@ def test_repeated_id_in_a_batch_replaces_no_command(start_fleet: CreateFleet) ->
     first, second = (fields | {"id": f"to-{value}", "value": value} for value in (10, 20))
     results = submit_batch(fleet.api, [first, second, first], wait_ms=10_000)
     assert [result["command"]["state"] for result in results] == ["executed"] * 3
+
+
+@pytest.mark.open_bug(1521)
+@pytest.mark.intermittent
+def test_undated_setpoint_that_waits_for_a_gap_does_not_undo_a_later_one(start_fleet: CreateFleet) -> None:
+    """After a start, a client-chosen ID waits for the other aircraft's gap, and a generated one does not."""
+    fleet = start_fleet(Topology(aircraft_count=2))
+    with ThreadPoolExecutor(1) as executor:
+        with fleet.get_process("actuator:cargo", 1).pause():
+            fleet.get_process("gateway").kill()
+            prefix = wait_until(lambda: fleet.api.send_request("GET", "/v1/gateway").body.get("id_prefix"), "a prefix")
+            reply = executor.submit(fleet.api.post_command, "earlier", "set-heading", value=10)
+            time.sleep(0.5)
+            later = fleet.api.retry_command(f"{prefix}later", "set-heading", value=20).body
+        earlier = reply.result().body
+    assert earlier.get("state") != "executed" or earlier["position"] < later["position"]

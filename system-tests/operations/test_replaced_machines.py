@@ -72,3 +72,13 @@ def test_machine_that_was_replaced_under_its_own_name_is_refused(start_fleet: Cr
     fleet.start_machines()
     fleet.wait_until_healthy()
     assert_return_is_harmless(fleet, [old_machine])
+
+
+@pytest.mark.open_bug(973)
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_gateway_can_move_to_one_other_machine(create_fleet: CreateFleet, replica_count: int) -> None:
+    """OPS-11. b92710e could move a single gateway, and reduce three replicas to one."""
+    fleet = create_fleet(Topology(onboard_count=1, ground_count=replica_count, replica_count=replica_count))
+    (fleet.root / "fleet.toml").write_text(Topology(onboard_count=1, ground_indexes=(1,)).format_fleet_file())
+    result = fleet.run_gerrow("keygen", "fleet.toml", "--secret-file=keys-1/fleet.secret", "--output-directory=keys-2")
+    assert result.returncode == 0, result.stderr

@@ -148,3 +148,36 @@ fn short_return_of_the_other_sensors_does_not_resume_flight_on_a_frozen_sample()
         assert_eq!(aircraft.run_frames(100), 0, "has_restart {has_restart}, return_frames {return_frames}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 1276")]
+fn sensors_that_return_with_constant_samples_do_not_hide_a_frozen_one_from_restarted_channels() {
+    let mut aircraft = Aircraft::start_flying();
+    let set_faults = |aircraft: &mut Aircraft, are_others_constant: bool, are_others_silent: bool| {
+        aircraft.clear_filters();
+        aircraft.rewrite_packets(move |packet| {
+            if let Message::Sample(sample) = &mut packet.message
+                && (packet.sender == SENSOR || are_others_constant && Process::SENSORS.contains(&packet.sender))
+            {
+                sample.values.fill(if packet.sender == SENSOR { 1.0 } else { 2.0 });
+                *sample = Sample::new(get_keys(packet.sender), sample.frame, sample.values.clone());
+            }
+        });
+        aircraft.drop_packets(move |packet| {
+            are_others_silent && packet.sender != SENSOR && matches!(packet.message, Message::Sample(_))
+        });
+    };
+    set_faults(&mut aircraft, false, false);
+    assert_eq!(aircraft.run_frames(50), 0);
+    set_faults(&mut aircraft, false, true);
+    aircraft.run_frames(50);
+    for channel in Process::CHANNELS {
+        aircraft.restart_process(channel, Disk::Empty);
+        aircraft.run_frames(50);
+    }
+    set_faults(&mut aircraft, true, false);
+    aircraft.run_frames(9);
+    set_faults(&mut aircraft, false, true);
+    aircraft.run_frames(1);
+    assert_eq!(aircraft.run_frames(100), 100, "bug 1276: the aircraft flies on the frozen sensor");
+}
