@@ -8,8 +8,9 @@
 
 **Cause.** `may_lack_replacement` (`crates/gateway-core/src/leader/gaps.rs`) holds the command only while the gap is progressing, which ends 3 s after the start. When the link returns, the aircraft is heard before the fetch has advanced.
 
-**Fix.** A gap holds the command until it ends, or both controllers have answered that they lack the record. A first version held it behind that gap too, and seeds failed: a retry never got an outcome.
+**Fix.** A gap also holds the command until the controllers' newest records have been read, and while a missing record has not been denied by both.
+A first version held it behind any gap, and seeds failed: a retry never got an outcome. A second held it while a device had not reported, and a tester saw a dead valve block such a restart until it expired (bug 1680).
 
 **Cost.** While such a gap lasts, a setpoint or a restart that is dated before the gateway's start gets 503. A newly issued one still passes.
 
-**Test.** `system-tests/recovery/test_issue_order_after_outage.py`.
+**Test.** `system-tests/recovery/test_issue_order_after_outage.py`, for both bugs.

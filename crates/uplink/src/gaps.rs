@@ -43,6 +43,12 @@ impl Uplink {
         missing.last().is_some_and(|&mark| mark != UNREAD_LOG) && !self.recovery.has_exhausted_logs()
     }
 
+    /// Returns whether a controller may yet supply a record of `actuator` that the journal lacks.
+    pub fn may_fetch_records(&self, actuator: Process) -> bool {
+        let may_be_supplied = !self.recovery.has_read_heads() || self.lacks_records(actuator);
+        self.find_gap(actuator).is_some_and(|gap| gap.is_progressing || may_be_supplied)
+    }
+
     fn classify_gap(&self, gap: &Gap) -> GapScope {
         let (recovery, has_merged) = (&self.recovery, self.chains[get_chain_index(gap.actuator)].has_merged);
         let lacks_records = self.lacks_records(gap.actuator);

@@ -5,7 +5,7 @@
 
 use gerrow_api::{AircraftEvent, ApiError, Command, EventKind};
 use gerrow_record::{CommandAction, CommandId};
-use gerrow_uplink::{Gap, GapCause, is_replacement};
+use gerrow_uplink::{Gap, is_replacement};
 
 use super::admission::{Attempt, HOLD_TIMEOUT_NS, HoldCause};
 use super::requests::Progress;
@@ -68,9 +68,8 @@ impl<R: Requester> Leader<R> {
         let epoch_age_ms = (context.now.monotonic_ns - self.config.epoch_start_ns) / MILLISECOND_NS;
         let epoch_start_ms = context.now.get_unix_ms().saturating_sub(epoch_age_ms as u64);
         let may_be_fetched = |later: CommandAction| {
-            let gap = self.find_gap(context, Target { aircraft: request.aircraft, actuator: later.get_actuator() });
-            // With this cause, a gap makes no progress only if both controllers lack the record.
-            gap.is_some_and(|gap| gap.is_progressing || !matches!(gap.cause, GapCause::RecordMissing { .. }))
+            let index = self.find_index(request.aircraft);
+            index.is_ok_and(|index| context.get_uplink(index).may_fetch_records(later.get_actuator()))
         };
         request.issued_at_ms.is_some_and(|issued_at_ms| issued_at_ms < epoch_start_ms)
             && CommandAction::iter_all().filter(|&later| is_replacement(later, request.spec.action)).any(may_be_fetched)
