@@ -172,6 +172,16 @@ fn keygen_refuses_a_missing_secret_file() {
 }
 
 #[test]
+fn keygen_refuses_a_new_fleet_with_a_gateway_without_aircraft() {
+    let directory = tempdir().unwrap();
+    let text = "aircraft = 4\nhosts = ['a', 'b', 'c']\n[[gateway]]\n[[gateway]]\n[[gateway]]\n";
+    fs::write(directory.path().join("fleet.toml"), text).unwrap();
+    let output = run_gerrow(directory.path(), "keygen fleet.toml --output-directory keys", 2);
+    assert!(output.contains("3 [[gateway]] tables, and 2 ranges of 2"), "{output}");
+    assert!(!directory.path().join("keys").exists());
+}
+
+#[test]
 fn systemd_unit_overrides_the_defaults_that_leave_a_host_down() {
     let unit = include_str!("../../deploy/gerrow.service");
     for setting in ["StartLimitIntervalSec=0", "Restart=always", "OOMPolicy=continue"] {
