@@ -4,15 +4,11 @@ import contextlib
 import signal
 import time
 
-import pytest
-
 from launcher import CreateFleet, Topology, repeat_in_background, require_setup
 
 MARKER = b"next build"
 
 
-@pytest.mark.open_bug(1682)
-@pytest.mark.intermittent
 def test_release_whose_cargo_actuator_crashes_fails_although_another_host_dies(start_fleet: CreateFleet) -> None:
     fleet = start_fleet(Topology(onboard_count=7, ground_count=1, has_airframe_host=True))
     release = fleet.replicas[0].directory / "releases" / "gerrow-next"

@@ -54,6 +54,8 @@ pub struct AircraftWork {
     pub phase: Phase,
     /// Since when the processes that a deployment has restarted have been healthy.
     pub healthy_since_ns: Option<i64>,
+    /// The first that has restarted again during the open step's observation.
+    pub restarted_process: Option<Process>,
     /// The IDs of those processes at that time.
     pub observed_pids: Vec<(Process, Option<u32>)>,
     /// When this coordinator first saw the aircraft's retirement without a command that may execute.
@@ -78,6 +80,7 @@ impl AircraftWork {
             queue,
             phase,
             healthy_since_ns: None,
+            restarted_process: None,
             observed_pids: Vec::new(),
             settlement_start_ns: None,
             step_start_ns: None,
@@ -458,7 +461,7 @@ impl Coordinator {
         self.exchanges.withdraw_requests(configuration.aircraft);
         work.queue.open_step = Some(OpenStep { task, changed, target });
         (work.phase, work.step_start_ns, work.wait_cause) = (Phase::Stopping, None, None);
-        work.healthy_since_ns = None;
+        (work.healthy_since_ns, work.restarted_process) = (None, None);
         work.previous = self.store_configuration(configuration);
     }
 

@@ -25,17 +25,18 @@ impl Coordinator {
         // A supervisor restarts a process faster than the gateway notices its silence.
         let has_restarted = |&&(process, pid): &&_| work.healthy_since_ns.is_some() && check.get_pid(process) != pid;
         let restarted = work.observed_pids.iter().find(has_restarted).map(|&(process, _)| process);
+        work.restarted_process = work.restarted_process.or(restarted);
+        // Its actuators take no command until this step has ended, so the step is judged by what has been seen.
+        let has_dead_host =
+            self.configurations[&check.aircraft].hosts.keys().any(|&index| self.is_host_dead(work, index));
+        let restarted = restarted.or(work.restarted_process.filter(|_| has_dead_host));
         let verification =
             verification.and(restarted.map_or(Ok(()), |process| Err(Some(format!("{process} has restarted")))));
         if verification.is_ok() {
             work.observed_pids =
                 iter_processes(step.changed).map(|process| (process, check.get_pid(process))).collect();
             let healthy_ns = check.now_ns - *work.healthy_since_ns.get_or_insert(check.now_ns);
-            return if healthy_ns >= observation_ns
-                // Its actuators take no command until this step has ended.
-                || self.configurations[&check.aircraft].hosts.keys().any(|&index| self.is_host_dead(work, index))
-                || self.has_failed(step.task.revision)
-            {
+            return if healthy_ns >= observation_ns || has_dead_host || self.has_failed(step.task.revision) {
                 Ok(())
             } else {
                 Err(None)
