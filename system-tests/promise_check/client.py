@@ -53,6 +53,9 @@ class Exchange:
     def is_retirement_rejection(self) -> bool:
         return self.status in (400, 409) and "retired" in self.reply["error"]
 
+    def is_refused_as_replaced(self) -> bool:
+        return self.status == 200 and "issued later" in (self.reply.get("reason") or "")
+
     def is_retryable(self) -> bool:
         """A gap can last until a waiver, so its rejections are retried with the open commands and not at once."""
         return (self.status in (None, 429, 503) and not self.is_gap_rejection()) or self.has_timed_out()

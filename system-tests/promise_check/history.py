@@ -252,18 +252,60 @@ def find_overtaken_ids(history: list[Exchange]) -> set[str]:
     return overtaken_ids
 
 
-def find_passed_ids(history: list[Exchange]) -> set[str]:
-    """Returns the IDs with a request during which one with a superseding command of their aircraft began."""
-    posts: dict[tuple[int, str], list[Exchange]] = defaultdict(list)
-    for exchange in history:
-        if exchange.method == "POST" and exchange.body:
-            posts[exchange.aircraft, exchange.body["action"]].append(exchange)
+def has_arrived_expired(request: Exchange, answer: Exchange) -> bool:
+    """Returns whether `request` certainly reached the gateway after its time to live.
+
+    `answer` is a 200 about the same command that ended after `request` began. The first stage precedes its end, which
+    gives a lower bound for the arrival on the gateway's clock.
+    """
+    body, stages = request.body or {}, answer.reply["stages"]
+    if "issued_at_ms" not in body or not stages:
+        return False
+    min_arrival_ms = (stages[0]["time_unix_us"] * 1000 - (answer.end_ns - request.start_ns)) // MILLISECOND_NS
+    return bool(body["issued_at_ms"] + body["ttl_ms"] < min_arrival_ms)
+
+
+def may_have_passed(flight: Flight, cut: Exchange, answers: list[Exchange], held: Exchange, position: int) -> bool:
+    """Returns whether the request `cut` can have been accepted unexpired while the leader held the request `held`.
+
+    `answers` are the 200s about the cut's ID in the order of their ends, and `position` is the held command's.
+    """
+    is_same_batch = cut.start_ns == held.start_ns
+    is_rejected = cut.status not in (200, 503, None) and not cut.has_timed_out() or cut.is_gap_rejection()
+    if is_same_batch or is_rejected or cut.start_ns >= held.end_ns:
+        return False
+    # A faulty replica can deliver an earlier request later.
+    if cut.start_ns <= held.start_ns - FRAME_NS and not (
+        held.start_ns < cut.end_ns and has_recent_gateway_fault(flight, cut)
+    ):
+        return False
+    start_ns = max(cut.start_ns, held.start_ns)
+    if any(a.end_ns < start_ns and not flight.list_journal_losses(a.start_ns, held.end_ns) for a in answers):
+        return False
+    answer = next((answer for answer in answers if answer.end_ns >= start_ns), None)
+    if answer is None or flight.list_journal_losses(cut.start_ns, answer.end_ns):
+        return True
+    return answer.reply["position"] < position and not has_arrived_expired(cut, answer)
+
+
+def find_passed_ids(flight: Flight, history: list[Exchange]) -> set[str]:
+    """Returns the IDs refused as replaced that a superseding command can have passed while the leader held them."""
+    posts: dict[str, list[Exchange]] = defaultdict(list)
+    answers: dict[str, list[Exchange]] = defaultdict(list)
+    for exchange in sorted(history, key=lambda exchange: exchange.end_ns):
+        if exchange.aircraft == flight.aircraft and exchange.method == "POST" and exchange.body:
+            posts[exchange.body["action"]].append(exchange)
+        if exchange.aircraft == flight.aircraft and exchange.status == 200:
+            answers[exchange.command_id].append(exchange)
     return {
         held.command_id
-        for (aircraft, action), exchanges in posts.items()
-        for later in posts.get((aircraft, SUPERSEDING_ACTIONS.get(action, "")), [])
-        for held in exchanges
-        if held.start_ns != later.start_ns and held.start_ns - FRAME_NS < later.start_ns < held.end_ns
+        for action, superseding_action in SUPERSEDING_ACTIONS.items()
+        for held in posts[action]
+        if (refusal := next(filter(Exchange.is_refused_as_replaced, answers[held.command_id]), None))
+        and any(
+            may_have_passed(flight, cut, answers[cut.command_id], held, refusal.reply["position"])
+            for cut in posts[superseding_action]
+        )
     }
 
 
@@ -310,7 +352,7 @@ def read_commands(flight: Flight, history: list[Exchange]) -> list[Command]:
             fields = (exchange.reply[field] for field in ("state", "bound_frame", "executed_frame", "reason"))
             command.observations.append(Observation(exchange.end_ns, *fields))
         commands.append(command)
-    overtaken_ids = find_overtaken_ids(history) | find_passed_ids(history)
+    overtaken_ids = find_overtaken_ids(history) | find_passed_ids(flight, history)
     for command in commands:
         command.is_replaced = is_replaced(command, commands, overtaken_ids)
     return commands

@@ -45,7 +45,7 @@ from promise_check.history import (
     read_commands,
 )
 from promise_check.machine_faults import RECORD_FAULTS
-from promise_check.missions import check_uploads, read_upload_commands
+from promise_check.missions import check_uploads, mark_replaced_routes, read_upload_commands
 from promise_check.observers import Views
 from promise_check.physics import PhysicsLog, read_physics_log
 from promise_check.runs import check_product_verdicts, list_product_violations
@@ -132,6 +132,7 @@ def check_unrecorded_flight(
     flight: Flight, exchanges: list[Exchange], physics: PhysicsLog, gaps: GapHistory, views: Views
 ) -> Iterator[Violation]:
     commands = read_commands(flight, exchanges)
+    mark_replaced_routes(flight, exchanges, commands, views)
     yield from adopt_effects(flight, physics)
     yield from check_order(flight, commands)
     adopt_reported_setpoints(flight, commands)

@@ -9,7 +9,7 @@ from mavlink.client import Client as MavlinkClient
 from pymavlink.dialects.v20 import common as mavlink
 
 from launcher import Fleet, Machine
-from promise_check.client import Client
+from promise_check.client import Client, Exchange
 from promise_check.clock import read_host_time_ns
 from promise_check.commands import Command, Observation
 from promise_check.flight import SECOND_NS, Flight, Json, Violation
@@ -85,3 +85,19 @@ def read_upload_commands(flight: Flight, views: Views) -> Iterator[Command]:
             command = Command(row["id"], row["action"], TTL_NS, *times_ns, position, upload["checksum"], position)
             command.observations.append(Observation(known_ns, row["state"]))
             yield command
+
+
+def mark_replaced_routes(flight: Flight, history: list[Exchange], commands: list[Command], views: Views) -> None:
+    """Sets `is_replaced` of each dated route that was refused for an upload accepted after its issue and before it."""
+    rows = [row for _, rows in pair_uploads(flight, views) for row in rows] if views.final_states else []
+    issue_times_ms = {e.command_id: e.body["issued_at_ms"] for e in history if e.body and "issued_at_ms" in e.body}
+    replaced_ids = {
+        refusal.command_id
+        for refusal in filter(Exchange.is_refused_as_replaced, history)
+        if refusal.reply["action"] == "set-route" and refusal.command_id in issue_times_ms
+        for row in rows
+        if row["position"] < refusal.reply["position"]
+        and any(stage["time_unix_us"] > 1000 * issue_times_ms[refusal.command_id] for stage in row["stages"][:1])
+    }
+    for command in commands:
+        command.is_replaced |= command.id in replaced_ids

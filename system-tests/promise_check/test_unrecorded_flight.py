@@ -9,7 +9,7 @@ import pytest
 from promise_check import live
 from promise_check.airframe import SAFE_OUTPUT
 from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary, read_views
-from promise_check.flight import END_OF_TIME_NS, SECOND_NS, Fault, Flight
+from promise_check.flight import END_OF_TIME_NS, MILLISECOND_NS, SECOND_NS, Fault, Flight
 from promise_check.gaps import GapHistory
 from promise_check.physics import PhysicsRequest, read_physics_log
 from promise_check.setpoints import is_slewing_to
@@ -36,10 +36,19 @@ def evidence(directory):
     )
 
 
-def list_violated_clauses(evidence):
+def list_violations(evidence):
     flight, gaps = Flight(0, [], evidence.faults, gateway_count=3), GapHistory(evidence.readings, is_overlapping=False)
     violations = live.check_unrecorded_flight(flight, evidence.exchanges, evidence.physics, gaps, evidence.views)
-    return {violation.clause for violation in violations if not violation.depends_on_timing}
+    return [violation for violation in violations if not violation.depends_on_timing]
+
+
+def list_violated_clauses(evidence):
+    return {violation.clause for violation in list_violations(evidence)}
+
+
+def has_liveness_violation(evidence, command_id):
+    details = (violation.detail for violation in list_violations(evidence) if violation.clause == "liveness.commands")
+    return any(detail.startswith(f"{command_id} ended") for detail in details)
 
 
 def repeat_last_exchange(evidence, reply_fields=None, **fields):
@@ -226,6 +235,83 @@ def test_flight_without_faults_violates_no_clause(evidence):
 def test_corruption_violates_its_clause(evidence, clause, corrupt):
     corrupt(evidence)
     assert clause in list_violated_clauses(evidence)
+
+
+REPLACED = {"state": "refused", "reason": "a fuel cut or a setpoint that was issued later has replaced it"}
+START_UNIX_MS = 1_800_000_000_000
+
+
+def drop_fuel_cuts(evidence):
+    cut_ids = {e.command_id for e in evidence.exchanges if e.body and e.body["action"] == "cut-fuel-valve"}
+    evidence.exchanges = [exchange for exchange in evidence.exchanges if exchange.command_id not in cut_ids]
+
+
+def create_stages(offset_ms):
+    return [{"state": "queued", "time_unix_us": (START_UNIX_MS + offset_ms) * 1000}]
+
+
+def append_submission(evidence, body, interval_ms, position, status=200, **reply_fields):
+    """Appends a request. `interval_ms` and `position` are relative to the flight's first 200 and `START_UNIX_MS`."""
+    first = next(exchange for exchange in evidence.exchanges if exchange.status == 200)
+    start_ns, end_ns = (first.start_ns + offset_ms * MILLISECOND_NS for offset_ms in interval_ms)
+    reply = first.reply | {"state": "refused", "reason": None, "bound_frame": None, "executed_frame": None}
+    reply |= {"id": body["id"], "action": body["action"], "value": None, "stages": create_stages(interval_ms[1] - 1)}
+    reply |= {"position": first.reply["position"] + position} | reply_fields
+    fields = {"method": "POST", "command_id": body["id"], "body": body, "start_ns": start_ns, "end_ns": end_ns}
+    evidence.exchanges.append(replace(first, status=status, reply=reply if status == 200 else {"error": ""}, **fields))
+
+
+@pytest.mark.parametrize(
+    ("issue_offset_ms", "requests", "position", "is_violation"),
+    [
+        pytest.param(None, [((500, 520), 200)], 1, False, id="undated"),
+        pytest.param(500, [((500, 520), 200)], 1, False, id="unexpired"),
+        pytest.param(500, [((500, 900), 200)], 1, False, id="expired-after-arrival"),
+        pytest.param(None, [((500, 520), 503), ((2000, 2020), 200)], 1, False, id="stored-despite-503"),
+        pytest.param(-60_000, [((500, 520), 200)], 1, True, id="expired-bug-1655"),
+        pytest.param(None, [((500, 520), 429), ((2000, 2020), 200)], 1, True, id="rejected"),
+        pytest.param(None, [((-500, -480), 200), ((500, 520), 200)], 1, True, id="retry-of-stored-cut"),
+        pytest.param(None, [((500, 520), 200)], 3, True, id="accepted-after-restart"),
+        pytest.param(None, [((-500, 520), 200)], 1, True, id="sent-before-restart"),
+    ],
+)
+def test_only_a_new_unexpired_cut_excuses_refusing_an_undated_restart(
+    evidence, issue_offset_ms, requests, position, is_violation
+):
+    drop_fuel_cuts(evidence)
+    # Another restart's request overlaps, as under load.
+    append_submission(evidence, {"id": "other", "action": "restart-engine", "ttl_ms": 150}, (100, 120), 0)
+    append_submission(evidence, {"id": "held", "action": "restart-engine", "ttl_ms": 6000}, (0, 1000), 2, **REPLACED)
+    cut = {"id": "cut", "action": "cut-fuel-valve", "ttl_ms": 150}
+    cut |= {} if issue_offset_ms is None else {"issued_at_ms": START_UNIX_MS + issue_offset_ms}
+    for interval_ms, status in requests:
+        append_submission(evidence, cut, interval_ms, position, status)
+    assert has_liveness_violation(evidence, "held") == is_violation
+
+
+def test_faulty_replica_can_deliver_an_earlier_cut_while_a_restart_is_held(evidence):
+    drop_fuel_cuts(evidence)
+    append_submission(evidence, {"id": "held", "action": "restart-engine", "ttl_ms": 6000}, (0, 1000), 2, **REPLACED)
+    append_submission(evidence, {"id": "cut", "action": "cut-fuel-valve", "ttl_ms": 1000}, (-500, 520), 1)
+    cut = evidence.exchanges[-1]
+    evidence.faults.append(Fault(0, "gateway", "pause", None, cut.start_ns, cut.end_ns))
+    assert not has_liveness_violation(evidence, "held")
+
+
+@pytest.mark.parametrize(
+    ("acceptance_offset_ms", "position", "is_dated", "is_violation"),
+    [(200, -1, True, False), (-200, -1, True, True), (200, 1, True, True), (200, -1, False, True)],
+)
+def test_only_an_upload_between_issue_and_acceptance_excuses_refusing_a_route(
+    evidence, acceptance_offset_ms, position, is_dated, is_violation
+):
+    body = {"id": "route", "action": "set-route", "ttl_ms": 6000, "value": []}
+    append_submission(evidence, body | ({"issued_at_ms": START_UNIX_MS} if is_dated else {}), (0, 1000), 2, **REPLACED)
+    row = evidence.exchanges[-1].reply | {"id": "upload", "operator": "mavlink:100/1@", "reason": None}
+    row |= {"position": row["position"] + position, "stages": create_stages(acceptance_offset_ms)}
+    evidence.views.final_states[0]["commands"].append(row)
+    evidence.views.uploads.append({"aircraft": 0, "operator": row["operator"]})
+    assert has_liveness_violation(evidence, "route") == is_violation
 
 
 @pytest.mark.parametrize("stored_count", [0, 1])
