@@ -219,3 +219,38 @@ fn settled_commands_from_before_the_chains_are_evicted_and_read_from_the_disk() 
     log.answer_request(Message::RecordRequest(request.clone()), &mut process.create_context());
     assert!(matches!(&process.outbox.actions[..], [Action::ReadLog { request: read, .. }] if *read == request));
 }
+
+#[test]
+#[should_panic(expected = "bug 1600: the scrub has read records again")]
+fn late_copy_of_an_evicted_record_does_not_rewind_the_scrub() {
+    let (chain, mut file) = (create_chain(RELEASE_CARGO, 1..=20_000), Vec::new());
+    append_entries(&mut CommandLog::default(), &mut file, &chain);
+    let disk = BTreeMap::from_iter(chain.iter().map(|entry| (entry.to_record().compute_mark(), entry)));
+    // Restarts the log on an intact disk, and returns how many records it reads until it lacks nothing. `late_copy`
+    // arrives when half of the chain has been read.
+    let count_read_records = |mut late_copy: Option<&ChainEntry>| {
+        let (mut log, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
+        let mut read_count = 0;
+        for frame_offset in 0..3000 {
+            process.set_frame(FRAME + frame_offset);
+            append_entries(&mut log, &mut Vec::new(), late_copy.take_if(|_| read_count >= chain.len() / 2));
+            log.poll_refill(&mut process.create_context());
+            for action in std::mem::take(&mut process.outbox.actions) {
+                let Action::ReadLog { id, request } = action else { continue };
+                let entries = request.list_entries(|mark| Ok::<_, ()>(disk.get(&mark).copied().cloned())).unwrap();
+                read_count += entries.len();
+                log.handle_reply(crate::node::LogReply { id, entries }, &mut process.create_context());
+            }
+        }
+        assert!(late_copy.is_none() && !log.lacks_parents(), "the scrub is incomplete after {read_count} records");
+        read_count
+    };
+    assert_eq!(count_read_records(None), chain.len());
+    // The scrub has passed this record. Its parent is not in memory, which justifies one more read.
+    let read_count = count_read_records(Some(&chain[19_000]));
+    assert!(
+        read_count <= chain.len() + 1,
+        "bug 1600: the scrub has read records again: {read_count} reads of {} records",
+        chain.len()
+    );
+}
