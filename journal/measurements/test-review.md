@@ -156,3 +156,39 @@ For the other files only the names were compared. The uplink's two tests of a wa
 Its six tests of an undated first attempt have none by name. Nor have three of the journal's five tests of provisional positions.
 
 Of the 11 `#[ignore]` tests, CI runs the four that need `strace` or namespaces. Six are measurements or generate data. One is a sweep of 2,000 cases, of which CI runs the first 24.
+
+## Refusals that `liveness.commands` excuses
+
+By a reviewer who wrote neither `find_passed_ids` nor `is_replaced`. The repairs are the reviewer's own, and have had no independent check.
+
+### A fuel cut that passes an undated restart (d78e5775)
+
+WEAKER, and repaired. Any fuel cut that began during the restart's request excused the refusal. Now the cut must not be one that
+- arrived after its time to live (bug 1655), by a lower bound of its arrival on the gateway's clock;
+- was rejected, as with 429;
+- was already stored;
+- has a higher `position` than the restart.
+
+The earlier checker missed each of these four corruptions in `test_unrecorded_flight.py`.
+One case is newly excused, since it was a false violation: a cut that was sent earlier, during a fault of a replica, and was still unanswered when the restart began.
+On real processes, the checker agreed with the gateway for an undated, a fresh and an expired cut.
+
+Not checked:
+- A cut that expires within the duration of its request, or that never gets a 200, counts as unexpired. A client can't tell.
+- No clause requires that a passed undated restart is refused (bugs 1521 and 1654). Only the system tests do.
+- For a dated command, `is_replaced` accepts any concurrent HTTP command of the same action without comparing issue times, even a second restart or release.
+
+### A refused route in the `changes` campaign with seed 9520000
+
+The claim was that a MAVLink route had replaced it 0.8 s earlier, and that `is_replaced` omits MAVLink's commands.
+
+**The omission is confirmed.** On real processes, a route that is dated before an upload and sent after it is refused, as `commands.md` requires, and `is_replaced` was false.
+`mark_replaced_routes` now excuses a dated route if an upload was accepted after its issue time and has a lower `position`.
+
+**That this refusal was right is likely, and not proven.** The flight's data had been deleted, and only the violation's excerpt was left.
+- The refused route has the checksum 2760. It was issued at about 3807.03 s, and refused at 3808.04 s. From 3807.89 s, where the excerpt's outputs begin, the aircraft flew a route with the checksum 2534.
+- A replay of the seed's generators finds the refused route in its operator's stream, and no route with 2534 in the streams of that aircraft's two HTTP operators.
+- About the 160th upload has 2534, and its index among the active aircraft fits aircraft 4 if a lower one had been retired.
+- Nothing that is left shows whether that upload arrived after 3807.03 s, so the 0.8 s could not be verified, and the corrected checker could not judge that flight.
+
+The correction needs the upload's row as evidence, so a refusal without such an upload is still a violation.
