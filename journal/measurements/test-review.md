@@ -192,3 +192,4 @@ The claim was that a MAVLink route had replaced it 0.8 s earlier, and that `is_r
 - Nothing that is left shows whether that upload arrived after 3807.03 s, so the 0.8 s could not be verified, and the corrected checker could not judge that flight.
 
 The correction needs the upload's row as evidence, so a refusal without such an upload is still a violation.
+With both repairs, the six short campaigns and a short `changes` campaign with routes held, in one run each.
