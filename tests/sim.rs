@@ -142,3 +142,24 @@ fn small_machines_fly_eight_aircraft_each() {
     let [missed_count, total_count] = ["missed", "total"].map(|field| frames[field].as_u64().unwrap());
     assert!(missed_count * 100 <= total_count, "bug 763: over 1% of the frames are missed: {frames}");
 }
+
+/// Any change of the protocol's timing can hide these bugs from their seeds.
+fn assert_seed_passes(seed: u64, bug_number: u32) {
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_gerrow(directory.path(), 2, &format!("sim --seeds {seed} --output-directory out"));
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("seeds: 1, failing:"), "{output:?}");
+    assert!(output.status.success(), "bug {bug_number}: {text}");
+}
+
+#[test]
+#[should_panic(expected = "bug 937")]
+fn command_executes_within_five_frames_of_its_first_binding_after_restarts_of_the_airframe() {
+    assert_seed_passes(9_702_321, 937);
+}
+
+#[test]
+#[should_panic(expected = "bug 1710")]
+fn channel_that_votes_is_not_reported_as_silent() {
+    assert_seed_passes(9_704_552, 1710);
+}

@@ -20,6 +20,7 @@ So those now run one at a time after the other real-time tests, and so does each
 | 8fe79262 | idle | Passed in 2,197 s, and again in 2,139 s. |
 | 1259bcac, a trial merge of unfinished branches | a load average of 200 to 350 from other work | Complete in 3,317 s. The Python linter failed, and so did the new `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute`: an aircraft was suspended before it had flown. Both were fixed before the merge. |
 | 35fa57b0 | idle | Passed in 2,195 s, and again in 2,182 s. |
+| b1b060e0, a trial merge of unfinished branches | a load average of 50 to 250 from other work | Complete in 3,265 s. `test_commands_after_a_failed_fsync_are_durable` and `test_added_aircraft_takes_commands_and_keeps_them_after_a_restart` failed, each while another test saturated two of its four cores at real-time priority (bug 763). |
 
 | Failure in ddf2f1c7 | Cause |
 |---|---|

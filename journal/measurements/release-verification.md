@@ -2,6 +2,18 @@
 
 Every run is listed, and none was repeated for a pass. They shared one 32-core machine with builds and CI, and what had not ended by the release is marked so.
 
+## After bugs 1500 to 1683
+
+| Code | Run | Result |
+|---|---|---|
+| A trial merge with the onboard fixes | seeds `9500000..9505000` and the fixed ones | 3 of 5,152 fail: two by [bug 1670](../bugs/1670-controller-moves-before-its-log-is-read.md), now fixed, and one by bug 1600, which is open. |
+| The first fix of bug 1650 | seeds `9600000..9600300` | At least 5 fail, so that fix was replaced. |
+| Its second fix | the same | 0 fail. A run of 10,000 was stopped after a third, for the next fix. |
+| All fixes but that of bug 1682, which needs process IDs that the simulator does not give | seeds `9700000..9710000` and the fixed ones | 2 of 10,155 fail: [bug 937](../bugs/937-late-command-in-one-seed.md) and [bug 1710](../bugs/1710-voting-channel-is-reported-silent.md), both open. |
+| All fixes | the 38 planted bugs that name a test | All are caught. Those for the simulator and the model were not run again. |
+
+The models ran only at CI's bounds, except for `lanes-recovery` and `lanes-safe-recovery`. The rest of this page is of earlier code.
+
 ## Seeds
 
 | Code | Seeds | Count | Failing |
