@@ -138,3 +138,5 @@ There were 580 runs of 113 jobs, and 3 failed. Most jobs ran at most six times, 
 | `test_commands_after_a_failed_fsync_are_durable[1]` | a full CI run | These repeats saturated both of its cores at real-time priority. It missed 608 frames, and its setpoint was `lost` after the journal had recovered (bug 763). The reason wrongly suggested the control law. Unchanged. |
 | `test_added_aircraft_takes_commands_and_keeps_them_after_a_restart` | the same run | The same cores and load. After its restart it missed about 90% of the frames, and was in the safe state. Unchanged. |
 | `test_overloaded_core_suspends_aircraft_whose_fuel_cuts_still_execute` | 4 of 12 in other runs under load, during the work on shedding | In one, the wait for a gateway that accepts commands ended at a 503, "no current status". It now continues, with the same timeout. The other three were not traced. |
+
+On a seventh state, with the last fixes, 124 more runs of the new tests had one failure, and 14 runs that traced it had three: [1560](../bugs/1560-late-request-loses-its-reserved-connection.md).

@@ -61,8 +61,9 @@ pub async fn refuse_unless_command(
     reserved_permits: Arc<Semaphore>,
     mut eviction: watch::Receiver<()>,
 ) -> Option<(TcpStream, OwnedSemaphorePermit)> {
-    tokio::select! { _ = timeout(REQUEST_TIMEOUT, stream.readable()) => {}, _ = eviction.changed() => {} }
     let mut request = vec![0; MAX_REQUEST_BYTES];
+    // Unlike `peek`, `readable` can return before any input has arrived.
+    tokio::select! { _ = timeout(REQUEST_TIMEOUT, stream.peek(&mut request)) => {}, _ = eviction.changed() => {} }
     // The runtime may not have polled this socket yet, so its own calls would report no input.
     let _ = recv(&stream, &mut request[..], RecvFlags::PEEK | RecvFlags::DONTWAIT);
     if let Some(permit) = is_command_request(&request).then(|| reserved_permits.try_acquire_owned().ok()).flatten() {
