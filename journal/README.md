@@ -182,6 +182,7 @@ Some entries name the parts of one redesign by letters: [G](decisions/journal-id
 - [The independent promise check of the release](measurements/release-promise-check.md)
 - [The seeds that still fail](measurements/remaining-seeds.md)
 - [The release's seeds, model checks and planted bugs](measurements/release-verification.md)
+- [An independent check of histories after the last fixes](measurements/history-check-after-fixes.md)
 - [The reproduction scripts on b92710e](measurements/scripts-at-b92710e.md)
 - [What the simulator and the model check found](measurements/simulator-findings.md)
 - [A load on one gateway with stale and empty disks](measurements/single-gateway-load.md)
