@@ -4,10 +4,10 @@
 
 **Effect.** A fuel cut got "the gateway has too many connections", although the reserved connections were free.
 
-**Cause.** The fix of [1527](1527-refused-connections-displace-a-fuel-cut.md) waited with `readable`, which can return before any input. By reading, the request was then classified as empty.
+**Cause.** The fix of [1527](1527-refused-connections-displace-a-fuel-cut.md) waited with `readable`, which returns at once, since Tokio assumes that an accepted socket is readable. A request that had not yet arrived was classified as empty.
 
 **Fix.** It waits with `peek`.
 
 **Cost.** One more system call for each connection past the limit.
 
-**Test.** That test, in `system-tests/commands/test_combined_load.py`.
+**Test.** That test, in `system-tests/commands/test_combined_load.py`. With the fix, 24 of 24 runs passed.
