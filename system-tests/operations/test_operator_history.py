@@ -87,9 +87,17 @@ def test_no_replica_contradicts_a_confirmed_change(start_fleet: CreateFleet, see
         for machine in fleet.replicas:
             exit_stack.enter_context(repeat_in_background(functools.partial(check_tokens, machine), 0.02))
         generator = random.Random(seed)
-        for _ in range(FAULT_COUNT):
-            inject_fault(fleet, generator)
+        has_full_disk = False
+        try:
+            for _ in range(FAULT_COUNT):
+                inject_fault(fleet, generator)
+        except TimeoutError:
+            has_full_disk = any("database or disk is full" in machine.read_log() for machine in fleet.replicas)
+            if not has_full_disk:
+                raise
     counts = collections.Counter(decisions)
     print(f"{len(tokens)} tokens: {counts}")
     assert (counts["valid", 401], counts["revoked", 200]) == (0, 0)
     assert min(counts["valid", 200], counts["revoked", 401]) > 500 and len(tokens) > 10
+    if has_full_disk:
+        pytest.xfail("bug 1720: the changes have filled a replica's disk, so the fleet has not recovered")

@@ -322,7 +322,7 @@ def test_replica_that_has_missed_a_transfer_lists_its_aircraft(start_fleet: Crea
     fleet = start_fleet(Topology(aircraft_count=2, onboard_count=1, ground_count=6, gateway_count=2, replica_count=3))
     late = fleet.replicas[-1]
     late.stop()
-    wait_until(lambda: fleet.replicas[-2].api.send_request("GET", "/v1/roster").status == 200, "gateway 1 has a leader")
+    wait_until(lambda: fleet.api.send_request("GET", "/gateways/1/v1/roster").status == 200, "gateway 1 is reachable")
     result = fleet.run_gerrow(
         "transfer", "0", "--to-gateway=1", "--timeout-s=20", "--gateway", fleet.replicas[0].api.url
     )
